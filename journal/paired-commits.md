@@ -56,6 +56,26 @@ standby log. In fact the S3 client verifies a body without a frame header by a l
 
 So this change alone halves the median, and leaves the deploy's tail to [the handoff](logged-handoff.md).
 
+## A link that is too slow
+
+On 60 machines the writer needed 115-120 MB/s, not the 67 that I had calculated: records with idempotency keys are larger. While its link carried
+that, the store's stage took 55-60 ms. For six minutes the link carried only 50-65 MB/s, and the stage took 150-290 ms
+([where-time-goes.md](where-time-goes.md#after-paired-commits-and-logged-handoffs)). A slower commit leaves more records unconfirmed, which makes each PUT
+larger, until 15 MiB wait in the link's queue. `UploadBackoffTest` reproduces that in virtual time. The figures are the commit's p50 / p99 in ms, one seed.
+
+| Control | 1,000 MB/s | 80 | 60 | 30 | Problem |
+| --- | --- | --- | --- | --- | --- |
+| None | 48 / 76 | 201 / 278 | 326 / 451 | 489 / 982 | |
+| Lengthen the interval by 20% while the lowest latency of 48 PUTs is 20 ms above the usual | 48 / 76 | 90 / 203 | 290 / 422 | 486 / 794 | A full window already spaces the PUTs further than that |
+| Limit the bytes to 85% of the delivered rate, and add 2% per round | 48 / 76 | 68 / 134 | 70 / 116 | 137 / 261 | By reasoning, one stall would lower the rate for minutes |
+| The limit doubles within 3 s | 48 / 75 | 71 / 156 | 105 / 285 | 199 / 785 | It overshoots before the queue shows |
+| Within 8 s, with rounds of 24 | 48 / 75 | 68 / 114 | 74 / 129 | 219 / 457 | A large PUT's own time counted as a queue |
+| Within 6 s, without that time | 48 / 75 | 65 / 126 | 77 / 145 | 142 / 312 | A stall of 300 ms cut the limit to 10 MB/s |
+| **The same, measured only from the third round** | 48 / 75 | 66 / 128 | 78 / 142 | 130 / 355 | Chosen |
+
+The first three rows were measured for 4 s, the fourth for 6 s and the others for 10 s. This has not run on real machines yet. The bytes themselves remain to be
+reduced: by compressing batches at their clients, or by omitting from marks what a stored mark holds, about 13% of their bytes by calculation.
+
 ## Found on the way
 
 The simulator's seeds changed, and one showed an older bug. A claim read a record, waited 3 s for its mark, and merged it with records that the owner

@@ -81,3 +81,36 @@ So the deploy is 2.6 times its limit, and the write p99.9 is 4.3 times its own.
 On one machine, `tenth` now meets its latency targets, but its one writer uploads 7 MB/s and serves 6 clients. `rumbold`'s must upload
 about 70 MB/s, send 750 GETs a second, and answer a barrier and a batch separately for 60 clients. The first table showed that writer's
 store stage 40% above the simulation, and 32 cores cannot run the fleet without distorting it. Does one writer carry that load, and should it own shards?
+
+### The table
+
+One run of 2290f745, with the same machines and method. **They were far noisier:** the generators had 42% steal against 14%, and the network probe took
+6; 176; 422 ms against 3; 31; 93. So the two tables do not compare the commits.
+
+| | Half, or typical | 90% | Last, or slowest | Limit | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| **The deploy: machines finished after, s** | 281 | 482 | **531** | 198 | Waiting for others |
+| One machine's turn, s | 8.7 | 10.6 | 16.0 | 3.3 | A slower machine: 29% steal |
+| - The gate; the drain; the exit | 0.2; 2.7; 0.5 | 0.4; 4.0; 1.5 | 5.6; 6.2; 1.8 | 0; 0.2; 0.1 | A drain waits for commits, which were slow |
+| - The JVM; the warm-up and the join | 1.9; 3.0 | 3.1; 3.6 | 5.8; 4.2 | 1.9; 1.1 | |
+| **A write, ms: p50; p99; p99.9** | **178** | p99: **604** | p99.9: **1,184**; 2,316 | 50; 79; 89 | The writer's uploads queued |
+| - The store: a segment and a mark | 153 | 598 | 1,161 | | It had the largest excess in 89% of the slowest 0.1% |
+| - Hops: forward and log | 18 | 55 | 57 | 4 | |
+| - Handoffs | 0.1 | 2.7 | 1.0 | 0 | 0.08% of requests met one |
+| **A read, ms** | **90** | p99: **341** | p99.9: **692**; 1,721 | 31; 49; 55 | The same link |
+| The 45 s before the deploy: a write; a read | 80; 61 | 336; 317 | 685; 578 | | One machine with 51% steal owned 90% of the slowest 0.1% of writes |
+| **A machine's 4 cores until 90% had finished, %** | Median | 90% | Highest | | |
+| - Computing; sending | 13; about 11 | 16 | 20 | | The writer's event loop was 58% busy |
+| - Stolen; idle | 12; 60 | 31; 70 | 51; 75 | | |
+
+No promise was broken in 20 million operations. One node was fenced during the deploy, and 584 requests got 503 and 13 got 504 before a retry succeeded; I did not
+trace why. Before the deploy, the machine with 51% steal refused 120 requests. A cell moved 1.35 times. After SIGKILL to all nodes, the read-back could begin
+after 34 s, and its first 10,000 reads took over 20 s.
+
+### The answer
+
+1. **One writer carries the load only with 120 MB/s.** While it had that, the store's stage took 55-60 ms, against 145 before. For six minutes it got
+   50-65 MB/s, on three different machines in turn, so the limit was probably the store machine's tunnel. The stage then took 150-290 ms. That was a fault of the
+   design, which [now backs off](paired-commits.md#a-link-that-is-too-slow). The run has not been repeated.
+2. **The writer's own shards did not stand out** this time. The slowest machines did.
+3. Nodes still left a shared log 11,500 times during the preload, because its writer refused a batch, and 882 shards moved away from slow nodes.

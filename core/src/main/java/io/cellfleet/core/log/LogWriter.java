@@ -97,7 +97,9 @@ final class LogWriter {
     this.pacer = pacer;
     this.writeTask =
         new CoalescingTask(
-            scope, () -> pacer.computeInterval(scope.readNanos()), this::submitAttempt);
+            scope,
+            () -> pacer.computeInterval(scope.readNanos(), unconfirmed.getByteCount()),
+            this::submitAttempt);
   }
 
   /** Accepts a serialized {@link LogBatch} and returns its index, counted from 1. */
@@ -291,7 +293,9 @@ final class LogWriter {
   private void handleResult(StartedSlot slot, long startNanos, StoreResult result) {
     switch (result) {
       case StoreResult.Stored _ -> {
-        pacer.recordLatency(scope.readNanos() - startNanos);
+        long nowNanos = scope.readNanos();
+        pacer.recordLatency(nowNanos - startNanos);
+        pacer.recordUpload(slot.request().body().size(), nowNanos - startNanos, nowNanos);
         finishAttempt(slot, true);
       }
       case StoreResult.PreconditionFailed _ -> scope.spawn(inspectOccupiedSlot(slot));

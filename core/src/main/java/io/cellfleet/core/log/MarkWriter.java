@@ -44,7 +44,8 @@ final class MarkWriter {
   /** A mark that has held batches for this long is replaced, which erases their bytes. */
   private static final Duration MAX_BATCH_AGE = Duration.ofSeconds(30);
 
-  private record Attempt(LogMark header, boolean holdsBatches, StoreRequest.Replace request) {}
+  private record Attempt(
+      LogMark header, boolean holdsBatches, StoreRequest.Replace request, long startNanos) {}
 
   private final TaskScope scope;
   private final Bucket bucket;
@@ -84,7 +85,10 @@ final class MarkWriter {
     this.writer = writer;
     this.pacer = pacer;
     this.writeTask =
-        new CoalescingTask(scope, () -> pacer.computeInterval(scope.readNanos()), this::writeIfDue);
+        new CoalescingTask(
+            scope,
+            () -> pacer.computeInterval(scope.readNanos(), writer.getUnconfirmedBytes()),
+            this::writeIfDue);
     this.checkTask = new CoalescingTask(scope, TRAILING_DELAY, writeTask::requestRun);
     this.sets =
         new MarkSets(
@@ -214,7 +218,8 @@ final class MarkWriter {
     return new Attempt(
         header,
         !batches.parts().isEmpty(),
-        new StoreRequest.Replace(mark.key(), body, mark.etag()));
+        new StoreRequest.Replace(mark.key(), body, mark.etag()),
+        startNanos);
   }
 
   /** A throttled attempt is not repeated, since the next mark supersedes it. */
@@ -222,6 +227,11 @@ final class MarkWriter {
     if (result instanceof StoreResult.Throttled) {
       finishAttempt(mark, attempt, Optional.of(mark));
       return completedFuture(null);
+    }
+    if (result instanceof StoreResult.Stored) {
+      long nowNanos = scope.readNanos();
+      pacer.recordUpload(
+          attempt.request().body().size(), nowNanos - attempt.startNanos(), nowNanos);
     }
     CompletableFuture<Optional<String>> written =
         result instanceof StoreResult.Stored(String etag)

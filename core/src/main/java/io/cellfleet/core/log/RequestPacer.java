@@ -1,5 +1,6 @@
 package io.cellfleet.core.log;
 
+import com.google.common.collect.Comparators;
 import io.cellfleet.core.base.async.DecayingRate;
 import java.time.Duration;
 import java.util.Arrays;
@@ -52,6 +53,8 @@ final class RequestPacer {
 
   private final DecayingRate demand = new DecayingRate(DEMAND_PERIOD);
 
+  private final UploadBackoff backoff = new UploadBackoff();
+
   private long sampleCount;
 
   private boolean repeatsHelp = true;
@@ -80,12 +83,18 @@ final class RequestPacer {
     }
   }
 
+  /** Notes a successful PUT of either kind, so that the interval grows if uploads queue. */
+  void recordUpload(int byteCount, long latencyNanos, long nowNanos) {
+    backoff.recordUpload(byteCount, latencyNanos, nowNanos);
+  }
+
   /** Returns how many requests should start after an arrival, even if nothing else arrives. */
   int getMinAttemptCount() {
     return repeatsHelp && !throttled.getAsBoolean() ? REPEATED_ATTEMPT_COUNT : 1;
   }
 
-  Duration computeInterval(long nowNanos) {
+  /** A PUT that started now would hold {@code unconfirmedBytes}. */
+  Duration computeInterval(long nowNanos, long unconfirmedBytes) {
 
     // The price falls with the square root of the demand, not linearly, so that a lightly loaded
     // fleet is still fast.
@@ -97,7 +106,9 @@ final class RequestPacer {
         bestIndex = index;
       }
     }
-    return Duration.ofNanos((long) (INTERVAL_FACTORS[bestIndex] * minInterval.get().toNanos()));
+    return Comparators.max(
+        Duration.ofNanos((long) (INTERVAL_FACTORS[bestIndex] * minInterval.get().toNanos())),
+        backoff.computeInterval(unconfirmedBytes, nowNanos));
   }
 
   private double computeCost(int index, double minIntervalPrice) {

@@ -59,7 +59,10 @@ final class SealChecker {
     this.writer = writer;
     this.pacer = pacer;
     this.checkTask =
-        new CoalescingTask(scope, () -> pacer.computeInterval(scope.readNanos()), this::checkIfDue);
+        new CoalescingTask(
+            scope,
+            () -> pacer.computeInterval(scope.readNanos(), /* unconfirmedBytes= */ 0),
+            this::checkIfDue);
     this.retryTask = new CoalescingTask(scope, RETRY_INTERVAL, this::retryIfIdle);
   }
 

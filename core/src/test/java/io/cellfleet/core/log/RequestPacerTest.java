@@ -55,7 +55,7 @@ class RequestPacerTest {
 
   @Test
   void usesMinimumIntervalWithoutSamples() {
-    assertThat(pacer.computeInterval(0)).isEqualTo(Duration.ofNanos(2_700_000));
+    assertThat(pacer.computeInterval(0, 0)).isEqualTo(Duration.ofNanos(2_700_000));
   }
 
   private long nowNanos;
@@ -66,7 +66,7 @@ class RequestPacerTest {
       pacer.addDemand(recordsPerSecond / 50, nowNanos + 10_000_000);
       pacer.recordLatency((long) (latencyMillis.applyAsDouble(index) * 1e6));
       nowNanos += 20_000_000;
-      interval = pacer.computeInterval(nowNanos);
+      interval = pacer.computeInterval(nowNanos, 0);
     }
     return interval.toNanos() / 1e6;
   }
