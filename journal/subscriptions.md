@@ -46,12 +46,13 @@ All events passed the checks of content, order and the bound of 10 s.
 | | Deploy | 70 / 569 | 6 / 879 |
 | | SIGKILL of a node | 72 / 2,566 | 6 / 730 |
 | | SIGSTOP of a node for 12 s | 60 / 11,960 | 4 / 12,632 |
+| 2,000, at only 1,000 requests/s; slices | Deploy | 64 / 126 | 2 / 84 |
 
 The first two runs differ also in a few other commits and in steal, 5.6% against 0.1%. In the first, the slowest writes had spent 85 ms more than the median in
 the forward and 44 ms more on the way to the log: one result meant 1,700 socket writes in a row, on the one loop that also runs the protocol. With slices, events
 give way to commands when CPU time is short, and a stream that falls behind skips results.
 
-The steady p99 is the limit of one evaluation in 100 ms. **The deploy misses the target of 200 ms.** Each of the three stops moved a third to three quarters of all streams within
+The steady p99 is the limit of one evaluation in 100 ms. **At 2,500 requests/s, the deploy misses the target of 200 ms;** the lighter run, with 1,555 events and no refusal, meets it. Each of the three stops moved a third to three quarters of all streams within
 a second, to nodes that were short of CPU time and refused some commands too. In the run with 6,000 streams, a reconnection took 334 ms at the median and 1.9 s at p90, and 2.1 s at the median
 for the 11% that first got a 429. A fleet in which a stop moves a sixtieth of the streams has not been measured. In the pause, only streams on the paused node itself ended.
 
