@@ -36,13 +36,16 @@ The old shedder also bounded the queue, and did so on the I/O loops. Without it,
 | Build | Capacity; served, writes/s | Refusal p99, ms | Descriptors of the client |
 | --- | --- | --- | --- |
 | Before | 2,872; 1,835 | 509 | 5,437 |
+| Before, again | 3,497; 3,605 | 727 | 8,427 |
 | Waiting in the queue | 4,866; 2,130 | 2,127 | 16,273 |
 | Also a forecast during a burst; not kept | 3,096; 550 | 7,871 | 18,945 |
 | **The limit at the socket** | 4,001; 2,818 | **1,071** | 9,938 |
 | The same, beside other tests on those cores | 3,447; 2,176 | **1,719** | 10,048 |
+| A quarter of that queue; not kept | 4,449; 3,165 | 1,303 | 11,162 |
 
-**The scenario allows a p99 of 1,000 ms, so it failed both runs of the kept design**, and passed its one run before, at a lower rate. Twice as many requests now hold a
-connection, and accepting those probably delays the first seconds' refusals. A shorter queue for nodes with I/O loops is the next thing to try. An open loop with unlimited connections still gets far less than 90%: each of its excess requests costs a refusal.
+**The scenario allows a p99 of 1,000 ms, so it failed both runs of the kept design**, and passed both runs before. This is a regression, and its cause is not traced. A shorter
+queue did not fix it. One further difference is untested: a permit now ends on the event loop, so the limit omits responses that wait for an I/O loop.
+Refusing at the limit again would restore the earlier behavior, but nodes with I/O loops would lose their fairness during an overload. An open loop with unlimited connections still gets far less than 90%: each of its excess requests costs a refusal.
 
 ## The Java client
 
