@@ -115,24 +115,28 @@ class HistoryCommandsIT {
     return time;
   }
 
-  private JsonNode readPage(String query) throws IOException, InterruptedException {
+  private JsonNode readPage(String query) {
     HttpResponse<String> response = requestChanges(query);
     assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
     return JsonMapper.shared().readTree(response.body());
   }
 
-  private void assertProblem(String query, int status, String code)
-      throws IOException, InterruptedException {
+  private void assertProblem(String query, int status, String code) {
     HttpResponse<String> response = requestChanges(query);
     assertThat(response.statusCode()).isEqualTo(status);
     assertThat(response.body()).contains(code);
   }
 
-  private HttpResponse<String> requestChanges(String query)
-      throws IOException, InterruptedException {
+  /** Retries while the node is not ready, as after a stall of a saturated machine. */
+  private HttpResponse<String> requestChanges(String query) {
     URI url =
         URI.create("http://127.0.0.1:%d/v1/changes?%s".formatted(fleet.getCellPort(0), query));
-    return http.send(HttpRequest.newBuilder(url).build(), BodyHandlers.ofString());
+    return await()
+        .atMost(TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .until(
+            () -> http.send(HttpRequest.newBuilder(url).build(), BodyHandlers.ofString()),
+            response -> response.statusCode() != 503);
   }
 
   private CommandResult runSuccessfully(String... arguments) {
