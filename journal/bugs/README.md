@@ -218,6 +218,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A surge took an unrelated node for a successor](rollout/surge-successor-ids.md)
 - [A surge exited with 0 for a successor that it could not see](rollout/surge-unverified-successor.md)
 - [A surge could not deploy the version `1.1+b`](rollout/surge-version-label.md)
+- [The gate took the last old node for a failed canary](rollout/old-node-as-failed-canary.md)
 
 ## The dashboard and `status`
 

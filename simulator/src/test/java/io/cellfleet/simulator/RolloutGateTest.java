@@ -127,6 +127,22 @@ class RolloutGateTest {
   }
 
   @Test
+  void opensAfterCrashOfLastOldNodeThatHadRejoinedDuringDeploy() {
+    NodeProcess observer = fleet.addNode("v2", null);
+    fleet.addNode("v2", null);
+    NodeProcess oldNode = fleet.initialNodes.getFirst();
+    fleet.initialNodes.stream().skip(1).forEach(process -> fleet.restartNode(process, "v2"));
+    fleet.runSeconds(5);
+    fleet.pauseAndRejoin(oldNode);
+    fleet.runSeconds(2);
+
+    fleet.run.fleet.endProcess(oldNode, /* silent= */ true);
+    fleet.runSeconds(20);
+
+    assertThat(checkGate(observer, null).reasons()).isEmpty();
+  }
+
+  @Test
   void opensAfterCrashOfNodeThatIsNoCanary() {
     fleet.addNode("v1", null);
     fleet.run.fleet.endProcess(fleet.initialNodes.getLast(), /* silent= */ true);

@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -59,7 +60,7 @@ public final class Membership {
   private final SequencedMap<String, Lease> endedLeases = new LinkedHashMap<>();
   private final Map<String, CompletableFuture<Void>> discoveries = new HashMap<>();
   private final List<Consumer<String>> listeners = new ArrayList<>();
-  private final List<Consumer<Lease>> departureListeners = new ArrayList<>();
+  private final List<BiConsumer<Member, Lease>> departureListeners = new ArrayList<>();
   private final List<Consumer<Member>> statusListeners = new ArrayList<>();
   private final List<Consumer<Member>> fenceListeners = new ArrayList<>();
   private final List<Consumer<Lease>> arrivalListeners = new ArrayList<>();
@@ -101,6 +102,11 @@ public final class Membership {
 
   /** Calls {@code listener} once with the ended lease of each member. */
   public void addDepartureListener(Consumer<Lease> listener) {
+    addMemberDepartureListener((_, lease) -> listener.accept(lease));
+  }
+
+  /** Like {@link #addDepartureListener}, but also passes the member, which has its last status. */
+  public void addMemberDepartureListener(BiConsumer<Member, Lease> listener) {
     departureListeners.add(listener);
   }
 
@@ -288,7 +294,7 @@ public final class Membership {
     Member removed = members.remove(incarnation);
     ring.remove(incarnation);
     if (removed != null) {
-      departureListeners.forEach(listener -> listener.accept(lease));
+      departureListeners.forEach(listener -> listener.accept(removed, lease));
     }
     endedLeases.put(incarnation, lease);
     if (endedLeases.size() > MAX_ENDED_LEASES) {

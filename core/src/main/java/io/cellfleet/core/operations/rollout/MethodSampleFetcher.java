@@ -13,6 +13,7 @@ import io.cellfleet.core.proto.NodeFailure;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.PeerResponse;
 import io.cellfleet.core.shard.activity.ActivityMonitor;
+import io.cellfleet.core.shard.activity.FailureHistory;
 import io.cellfleet.core.shard.activity.ProcessHistory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -81,7 +82,7 @@ final class MethodSampleFetcher {
 
   /**
    * Returns the failure of the only node of {@code toVersion}, or of any version if that is empty.
-   * A node that started before the newest running version belongs to the target of a rollback.
+   * A node whose version is older than a running one is no canary, even if it has rejoined since.
    */
   private Optional<NodeFailure> findFailedCanary(
       Optional<String> toVersion, List<NodeVersion> nodes) {
@@ -96,7 +97,8 @@ final class MethodSampleFetcher {
                 .noneMatch(node ->
                     node.version().equals(failure.getAppVersion())
                         || node.nodeId().equals(failure.getNodeId())
-                        || node.versionDateSeconds() > failure.getStartDateSeconds()))
+                        || node.versionDateSeconds()
+                            > FailureHistory.getVersionDateSeconds(failure)))
         .findFirst();
   }
 

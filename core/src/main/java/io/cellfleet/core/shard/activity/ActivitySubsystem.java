@@ -25,7 +25,8 @@ public final class ActivitySubsystem {
     NodeConfig config = context.config();
     this.history = history;
     history.startDates().recordOwnLease(initialLease);
-    cluster.membership.addDepartureListener(history.failures()::recordDeparture);
+    cluster.membership.addMemberDepartureListener((member, lease) ->
+        history.failures().recordDeparture(lease, StartDates.getVersionDateSeconds(member)));
     moves = new MoveHistory(config.nodeId(), context.clock(), context.counters());
     monitor = new ActivityMonitor(scope, context.counters(), history.methods());
 

@@ -32,7 +32,7 @@ public final class FailureHistory {
    * Records the end of {@code lease} as a failure. If the peer retired the lease itself, only sets
    * {@code rejoined} on that node's earlier failure.
    */
-  public void recordDeparture(Lease lease) {
+  public void recordDeparture(Lease lease, long versionDateSeconds) {
     if (lease.getState() == LeaseState.RETIRED && lease.getFencedBy().isEmpty()) {
       failuresByNodeId.computeIfPresent(
           lease.getNodeId(), (_, failure) -> failure.toBuilder().setRejoined(true).build());
@@ -45,6 +45,7 @@ public final class FailureHistory {
             .setAppVersion(lease.getAppVersion())
             .setZone(lease.getZone())
             .setStartDateSeconds(lease.getStartDateSeconds())
+            .setVersionStartDateSeconds(versionDateSeconds)
             .setFailureDateSeconds(dateSeconds.getAsLong())
             .build());
   }
@@ -64,11 +65,23 @@ public final class FailureHistory {
     }
     datesByIncarnation.remove(latest.getIncarnation());
     NodeFailure.Builder merged = latest.toBuilder().clearEarlierFailures();
+    // An incarnation that fails before its first status has only the date of its own lease.
+    if (first.getAppVersion().equals(second.getAppVersion())) {
+      merged.setVersionStartDateSeconds(
+          Math.min(getVersionDateSeconds(first), getVersionDateSeconds(second)));
+    }
     datesByIncarnation.entrySet().stream()
         .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
         .limit(MAX_EARLIER_FAILURES)
         .forEach(entry -> merged.putEarlierFailures(entry.getKey(), entry.getValue()));
     return merged.build();
+  }
+
+  /** Returns since when the fleet had run the version of the failed node. */
+  public static long getVersionDateSeconds(NodeFailure failure) {
+    return failure.hasVersionStartDateSeconds()
+        ? failure.getVersionStartDateSeconds()
+        : failure.getStartDateSeconds();
   }
 
   /** Start dates have a resolution of one second, so the failure dates break a tie. */

@@ -58,6 +58,7 @@ class FailureHistoryTest {
             .setNodeId(nodeId)
             .setState(state)
             .setFencedBy(fencedBy)
-            .build());
+            .build(),
+        /* versionDateSeconds= */ 0);
   }
 }
