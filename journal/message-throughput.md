@@ -9,15 +9,15 @@ Each rate was a fixed window divided by a commit's latency, not a limit of the C
 
 | Per second | Cause | Before | Now | Target |
 | --- | --- | --- | --- | --- |
-| Messages of one sender to 4 receivers | 128 commands in flight, and two for each message: delivery and release | 370 | **1,600-2,800** | 3,000 |
+| Messages of one sender to 4 receivers | 128 commands in flight, and two for each message: delivery and release | 370 | **1,590-2,970** | 3,000 |
 | The same to 1 receiver; to 1,000 | | 370 | 2,200; 3,400 | |
 | Messages of 12 senders to distinct receivers | | | 10,000-11,000 | |
-| Alarms that are due together | 256 wakeups, refilled every 50 ms, each with a barrier before its commit | 2,900 | 17,200-17,600 | 10,000 |
-| Cells restored | 128 requests in flight | 730 | 5,800 | 5,000 |
+| Alarms that are due together | 256 wakeups, refilled every 50 ms, each with a barrier before its commit | 2,900 | 15,000-18,300 | 10,000 |
+| Cells restored | 128 requests in flight | 730 | 5,800-6,000, all unchanged | 5,000 |
 
-Three nodes and the local store, at 20-150 ms, shared 8 cores. The earlier figures come from another machine and had slower commits. The first range is three
-successive rounds of 20,000 messages on new JVMs, and the rate rose with each. Alarms count from their due time. The restore had 97,042 small cells that
-had not changed since the backup, so it is a best case.
+Three nodes and the local store, at 20-150 ms, shared 8 cores. The earlier figures come from another machine and had slower commits. The first range covers two
+runs of three and four rounds of 20,000 messages on new JVMs, and the rate rose with each. Alarms count from their due time. The restore had 97,042 small cells that
+had not changed since the backup. It locked, compared and unlocked them but replaced no state, so it is a best case, and not comparable with the 730.
 
 ## Steps
 
