@@ -59,6 +59,15 @@ so compare the ratios: 1.5, against 24 before.
 **The crash is still slow.** One survivor claimed 20 shards, about 190 MB. Large loads may have only 8 MiB in flight at that memory limit, so they run nearly one at a time, and single
 loads meanwhile use up the store's reads. Latency was normal after 19 s, which includes the return of the node. In a large fleet each survivor claims at most one shard.
 
+`ShardWarmer` gains less here than in virtual time. Two runs with one seed had the SIGKILL directly after the warm-up, and no refusal by a live node:
+
+| | Write p99 / p99.9, ms | Abnormal latency | GETs of layers; bytes |
+| --- | --- | --- | --- |
+| Single loads only | 1,903 / 3,174 | 11.75 s, until the step ended | 1,839; 185 MB |
+| With `ShardWarmer` | 1,768 / 2,505 | 5.5 s, also at the step's end | 1,892; 345 MB |
+
+So it halved the abnormal time, but saved no GET within those 13 s.
+
 In steady state, nothing is added to a request. A full node's evictor samples up to three times per tick instead of once, if it lags. That cost was not measured.
 
 ## Checkpoints, oldest first

@@ -44,7 +44,7 @@ Each figure is one run on eight cores. In the test of the problem, 120 commands 
 | Loads for 3,032 commands to large cells | | 113. Their p99 was 320 ms |
 
 `bench --workload large-cells` had a steady write p99.9 of 106 ms. In a deploy it was 308 ms while handoffs omitted partly resident cells, because each then
-needed two or three reads again.
+needed two or three reads again. They now carry the resident pages, which `PagedCellTest` checks; that run was not repeated.
 
 A cell that is wholly resident pays one small object per call, and one per scan. That was not measured.
 
