@@ -657,7 +657,13 @@ class RolloutCommandTest {
   @Test
   void resumedSurgeAdoptsSuccessorThatJoinsAlthoughItWasStopped() {
     runRollout(createCommand("start n1-v2 v2", RolloutCommandTest::failCommand), "--surge=1");
-    List<String> command = createCommand("stop n1-v2 v2", () -> startNode("n1-v2", "v2"));
+    List<String> command =
+        createCommand(
+            "stop n1-v2 v2",
+            () -> {
+              startNode("n1-v2", "v2");
+              awaitCurrentView();
+            });
 
     assertOutcome(runRollout(command, "--surge=1", "--node-ids=n1", "--ready-timeout=60s"), null);
     assertThat(actions).containsExactly("start n1-v2 v2", "stop n1-v2 v2", "stop n1 v2");
