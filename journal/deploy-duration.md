@@ -1,7 +1,7 @@
 # A shorter turn for each node
 
 **Decision.** A node joins while it warms up, and only its readiness waits. The default shutdown delay ends once steady clients have left, and a health check can
-declare its detection time. A turn fell from 7.4 to 6.0 s on a shared machine. **The target of 5.5 s is missed**, and 60 nodes were not run.
+declare its detection time. A turn fell from 7.4 to 6.0 s on a shared machine. **The target of 5.5 s is missed**, and a surge of 60 nodes was not run.
 
 ## Problem
 
@@ -28,6 +28,9 @@ waits as the kept one, has the best tail, so these runs cannot decide it. A node
 
 A surge of two took 25.6 s instead of 28.3 s, with 1.13 moves per cell, in the second row's build. On these 8 cores the successors' starts slow the drains, so it says little
 about separate machines. There, 60 drains of 1.3-2 s would take 80-120 s; that is calculated. With 24% steal, a surge of three got 523 refusals.
+
+Two runs elsewhere had the second row's changes, but not the fixes of the stalls. `tenth` on an otherwise idle machine took 1.9-2.0 s until drained, 2.9-3.0 s until the
+exit and 3.5 s to become ready, in three runs. **On 60 VMs with 12% median steal, a turn took 8.7 s**, against 8.4 s before at 5%: the drain 2.7, the exit 0.5, the JVM 1.9 and the join 3.0.
 
 ## What each change is
 
