@@ -119,12 +119,17 @@ abstract class FleetScenario {
     results = new Results(directory);
   }
 
+  /** Returns the checkout whose examples {@link #addCellTypes} has the nodes load. */
+  Path getExamplesCheckout() {
+    return Host.CHECKOUT;
+  }
+
   /** Has the nodes load {@code types} in addition to the examples. */
   void addCellTypes(Class<?>... types) throws IOException {
     settings.nodeArguments.add(
         "--app=%s,%s"
             .formatted(
-                Host.CHECKOUT.resolve("examples/target/cellfleet-examples.jar"),
+                getExamplesCheckout().resolve("examples/target/cellfleet-examples.jar"),
                 Host.createJar(directory, types)));
   }
 

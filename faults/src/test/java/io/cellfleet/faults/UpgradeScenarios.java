@@ -196,6 +196,12 @@ class UpgradeScenarios extends LedgerScenario {
         });
   }
 
+  /** Both releases run one application, which therefore uses only the previous release's API. */
+  @Override
+  Path getExamplesCheckout() {
+    return previousCheckout;
+  }
+
   private List<LedgerClients> startPreviousRelease() throws Exception {
     String releaseDirectory =
         requireNonNull(
