@@ -74,7 +74,7 @@ Two scenarios ran once each, with their store and clients on three cores of a sa
 - `keepsOneOrderThroughBrokenLinks` relayed around all of its cuts and fenced nobody during them. It failed in its final restart of all five
   nodes, in which the test's proxy used up its 20,000 file descriptors and one healthy node was fenced.
 - `JoinScenarios` fenced the lost peers about 2 s after the join, and had claimed their shards 8 s later. The node then refused the backlog for
-  lack of CPU time, and service returned after 26 s.
+  lack of CPU time, and service returned after 26 s. Beside the rest of CI on the whole machine, it took 8.1 of its 10 s.
 
 ## Cost
 
