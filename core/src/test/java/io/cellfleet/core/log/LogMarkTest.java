@@ -167,7 +167,7 @@ class LogMarkTest {
   }
 
   @Test
-  void boundsVersionsOfEachMarkAndStillReportsDeletion() {
+  void boundsVersionsOfEachMarkAndStillCoversDeletion() {
     List<TestNode> nodes = startNodes(1);
     Multiset<String> writtenKeys = HashMultiset.create();
     environment.store.handler =
@@ -184,7 +184,8 @@ class LogMarkTest {
     fleet.runSeconds(30);
 
     assertThat(writtenKeys.entrySet()).allMatch(entry -> entry.getCount() < 1_000);
-    assertThat(marks.size()).isLessThanOrEqualTo(2 * 48);
+    // One set of the shared log, and one of the node's own log.
+assertThat(marks.size()).isLessThanOrEqualTo(48 + 8);
     Set<String> earlierKeys = Set.copyOf(segments.keySet());
     writeAndCrash(nodes);
     segments.keySet().retainAll(earlierKeys);
