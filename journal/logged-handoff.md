@@ -41,3 +41,17 @@ In those runs 0.15% of requests met a handoff, and took 77-81 ms at p50. The han
 costs four PUTs instead of two. The gain of the claim's overlap was not measured by itself.
 
 A cold start at first finished with no cell loaded: the claimed shard counts as busy until its mark, and prefetching skipped busy shards.
+
+## Independent check
+
+A second engineer read the source's, the target's and the claim's steps, with their effect on backups, history, subscriptions, deferred replies and tasks, and found no
+defect. The check then drained one of two nodes 320 times in virtual time, with a fault 0-190 ms after one shard's preparation was stored:
+
+- a crash of the source, the target or both, and of both with the newest segments deleted;
+- a delay of 4 s in either node's store requests;
+- a partition between the two, also with the source's writes delayed.
+
+Both nodes took commands and queries for one cell of that shard, and `BucketReader` read it meanwhile. Among 67,000 acknowledged writes, no version was given twice or lost without a
+report of damage. No query, and none of 4,000 reads of the bucket, missed an earlier write. These runs had no tasks, subscriptions, history or paged cells.
+
+The first attempts counted the delay from the drain's start, and only 4 of 31 offsets, then none of 20, met a prepared record. They passed too, and proved little.

@@ -185,7 +185,7 @@ class LogMarkTest {
 
     assertThat(writtenKeys.entrySet()).allMatch(entry -> entry.getCount() < 1_000);
     // One set of the shared log, and one of the node's own log.
-assertThat(marks.size()).isLessThanOrEqualTo(48 + 8);
+    assertThat(marks.size()).isLessThanOrEqualTo(48 + 8);
     Set<String> earlierKeys = Set.copyOf(segments.keySet());
     writeAndCrash(nodes);
     segments.keySet().retainAll(earlierKeys);
