@@ -65,7 +65,8 @@ expiry (4.8 s). And without a second observer, a refused connection and one miss
 
 All four miss. After SIGKILL the fence starts within milliseconds, so the rest is the serial store requests of the
 [takeover](takeover.md). A silent failure adds about 0.4 s, which was not shortened because stalls of that length occur on healthy nodes.
-A request that entered at the cut node also waits until that learns of its fence.
+A request that entered at the cut node also waits until that learns of its fence. The run did not complete: in its last step, a store
+outage, the proxy used up its file descriptors, and the check reported 2,569 late or missing answers. None was wrong.
 
 ## On starved cores
 
