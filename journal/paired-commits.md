@@ -54,7 +54,13 @@ standby log. In fact the S3 client verifies a body without a frame header by a l
 | `tenth` on 8 busy cores, one run: the same | 56 / 88 / 100; 70 / 159 / 277 | 39 / 65 / 81 | 821 |
 | `tenth` on 32 cores, steady, three runs at 9cc34c21 | 52-54 / 81-83 / 91-94 | 36 / 54-55 / 60-64 | 853-876, with the listings |
 
-So this change alone halves the median, and leaves the deploy's tail to [the handoff](logged-handoff.md).
+So this change alone halves the median, and leaves the deploy's tail to [the handoff](logged-handoff.md). [Performance](../docs/performance.md) has the
+alternating runs at ceed451f. Three figures there miss their targets:
+
+- An idle write's p50 is 79-87 ms against 85, from about 150 writes per run. Shorter gaps between its three PUTs would lower it at no cost; they are 11 ms because
+  the pacer uses one interval for both purposes.
+- On the fast store a write takes 13 ms against 11. The pacer chose about 4.6 ms between segments there. I did not try a lower price.
+- After a kill, the slowest write took 1.7-1.9 s, against 1.0-1.7 s before. I did not trace why. A writer's recovery now reads 48 marks with their batches.
 
 ## A link that is too slow
 
