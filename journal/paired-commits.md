@@ -97,6 +97,6 @@ the newest 3-13 objects of each log were deleted: 21 recovered every acknowledge
 after the recovery has read the marks, and before the lease names the recovered records, is visible to `BucketReader` and never recovered. With a writer's segments
 lost, its mark delayed by 4.4 s or more and the recovery's writes by 2 s, the reader found version 2 of a cell, and the fleet continued from version 1. The write was never
 acknowledged, and no node serves it. A backup, an export or `inspect` that runs during such a failover can contain it. Ignoring the marks' batches there would
-instead omit acknowledged writes after a deletion, so a fix must wait for the recovery of a sealed log.
+instead omit acknowledged writes after a deletion, so a fix must wait for the recovery of a sealed log. `KnownFleetIssuesTest` reproduces it.
 
 `LogMarkTest` had come to allow 96 marks where 56 exist, and now allows 56. Its cases that accept either a recovery or a report have a strict case for each.
