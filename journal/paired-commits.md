@@ -93,10 +93,6 @@ A second engineer read the marks' writer and reader and the GET barrier, and tes
 lost and no read was stale in the [runs that also tested the handoff](logged-handoff.md#independent-check). In 40 of them, both nodes crashed under load and
 the newest 3-13 objects of each log were deleted: 21 recovered every acknowledged write, and 19 reported the damage.
 
-**One defect, not fixed: a reader of the bucket can see a write that the fleet then discards.** Seals stop segments, but not marks. A mark that is stored
-after the recovery has read the marks, and before the lease names the recovered records, is visible to `BucketReader` and never recovered. With a writer's segments
-lost, its mark delayed by 4.4 s or more and the recovery's writes by 2 s, the reader found version 2 of a cell, and the fleet continued from version 1. The write was never
-acknowledged, and no node serves it. A backup, an export or `inspect` that runs during such a failover can contain it. Ignoring the marks' batches there would
-instead omit acknowledged writes after a deletion, so a fix must wait for the recovery of a sealed log. `KnownFleetIssuesTest` reproduces it.
+It found one defect, which is fixed: [a reader of the bucket could see a write that the fleet then discarded](bugs/backup/delayed-mark.md).
 
 `LogMarkTest` had come to allow 96 marks where 56 exist, and now allows 56. Its cases that accept either a recovery or a report have a strict case for each.

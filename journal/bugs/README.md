@@ -254,6 +254,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A delayed request of an interrupted restore erased later writes](backup/restore-late-request.md)
 - [A restore bypassed the schema check](backup/restore-schema.md)
 - [A backup omitted a damaged segment that MinIO did not list](backup/unlisted-segment.md)
+- [A reader of the bucket showed a write that the recovery then omitted](backup/delayed-mark.md)
 
 ## Tests and checks
 

@@ -5,21 +5,13 @@ import static io.cellfleet.core.testing.TestFleet.buildCommand;
 import static io.cellfleet.core.testing.TestFleet.buildQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.cell.execution.CellErrors;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
-import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
-import io.cellfleet.core.spi.StoreRequest;
-import io.cellfleet.core.storage.bucket.Frames;
-import io.cellfleet.core.storage.lease.LeaseStore;
-import io.cellfleet.core.storage.ownership.ShardId;
-import io.cellfleet.core.storage.reader.BucketReader;
-import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
@@ -38,58 +30,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class KnownFleetIssuesTest {
   private final TestFleet fleet = new TestFleet();
   private final TestEnvironment environment = fleet.environment;
-
-  /** Seals stop segments, but not a mark that arrives after the recovery has read the marks. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void readsNoWriteFromBucketThatRecoveryOmits() {
-    TestNode survivor = fleet.startNode("survivor");
-    fleet.runSeconds(30);
-    TestNode writer = fleet.startNode("writer");
-    fleet.runSeconds(60);
-    String id = fleet.findCellOwnedBy("writer", writer);
-    writer.sendRequest(buildCommand(id));
-    fleet.runSeconds(1);
-    var marksRead = new CompletableFuture<Void>();
-    var bucketRead = new CompletableFuture<Void>();
-    String leaseKey = LeaseStore.getKey(writer.getIncarnation());
-    writer.store =
-        (request, pool, timeout) ->
-            request instanceof StoreRequest.Replace write && write.key().startsWith("marks/")
-                ? marksRead.thenCompose(_ -> environment.store.send(request, pool, timeout))
-                : new CompletableFuture<>();
-    survivor.store =
-        (request, pool, timeout) -> {
-          if (request instanceof StoreRequest.Replace write
-              && write.key().equals(leaseKey)
-              && LeaseStore.hasFinalRecords(
-                  Frames.decode(leaseKey, write.body(), Lease.parser()))) {
-            marksRead.complete(null);
-            return bucketRead.thenCompose(_ -> environment.store.send(request, pool, timeout));
-          }
-          return environment.store.send(request, pool, timeout);
-        };
-    environment.scope.spawn(writer.node.handleClientRequest(buildCommand(id).build()));
-    environment.loop.runFor(Duration.ofMillis(30));
-    writer.kill();
-    environment.loop.awaitResult(marksRead);
-    fleet.runSeconds(1);
-
-    var cell = new CellId(CellId.computeHash("type", id), "type", id);
-    var reader = new BucketReader(environment.scope, environment.createBucket());
-    long readVersion =
-        environment
-            .loop
-            .awaitResult(
-                reader.readShard(ShardId.ROOT, Range.closedOpen(cell.hash(), cell.hash() + 1)))
-            .cells()
-            .get(cell)
-            .version();
-    bucketRead.complete(null);
-    fleet.runSeconds(20);
-
-    assertThat(survivor.sendRequest(buildQuery(id)).getReply().getVersion()).isEqualTo(readVersion);
-  }
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)

@@ -32,12 +32,13 @@ import io.cellfleet.core.storage.segment.LogReader;
 import io.cellfleet.core.storage.state.CellChanges;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /**
@@ -54,6 +55,11 @@ import java.util.stream.Stream;
 public final class BucketReader {
   private static final Priority PRIORITY = Priority.RECOVERY;
   private static final long BATCH_BYTES = 8 << 20;
+
+  /** How long a read waits for a recovery that decides whether a record counts. */
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration RECOVERY_POLL_INTERVAL = Duration.ofMillis(500);
 
   /** The records of an incarnation that its shards' ownership records may lack. */
   public record OwnerLog(List<LogRecord> records) {
@@ -146,48 +152,81 @@ public final class BucketReader {
    * were truncated meanwhile.
    */
   public CompletableFuture<OwnerLog> readOwnerLog(Lease owner) {
-    Map<LogDescriptor, List<LogRecord>> logged = new HashMap<>();
-    return Futures.runAll(
-            owner.getLogsList(),
-            log -> readLog(owner, log).thenAccept(records -> logged.put(log, records)))
-        .thenCompose(_ -> completeLog(owner, log -> logged.getOrDefault(log, List.of())))
-        .thenApply(log -> new OwnerLog(log.records()));
+    return readUnresolvedLogs(List.of(owner))
+        .thenApply(logs -> new OwnerLog(logs.getFirst().records()));
   }
 
   /** Like {@link #readOwnerLog} for each of {@code owners}, but reads a shared log only once. */
   public CompletableFuture<List<UnresolvedLog>> readUnresolvedLogs(List<Lease> owners) {
+    return readUnresolvedLogs(owners, scope.readNanos());
+  }
+
+  private CompletableFuture<List<UnresolvedLog>> readUnresolvedLogs(
+      List<Lease> owners, long startNanos) {
     Map<LogDescriptor, LogContent> logged = new HashMap<>();
     return Futures.runAll(
             owners.stream().flatMap(owner -> owner.getLogsList().stream()).distinct().toList(),
-            log ->
-                new LogReader(bucket, leases, log, PRIORITY)
-                    .readUnsealedBatches()
-                    .thenAccept(content -> logged.put(log, content)))
-        .thenCompose(_ ->
-            Futures.mapAll(
-                owners,
-                owner ->
-                    completeLog(
-                        owner,
-                        log ->
-                            Optional.ofNullable(logged.get(log))
-                                .map(content -> content.listRecords(owner.getIncarnation()))
-                                .orElse(List.of()))));
+            log -> readLog(log).thenAccept(content -> logged.put(log, content)))
+        .thenCompose(_ -> Futures.mapAll(owners, owner -> completeLog(owner, logged, startNanos)));
   }
 
   /** Adds to {@code logged}, which has been read, what the current lease of {@code owner} names. */
   private CompletableFuture<UnresolvedLog> completeLog(
-      Lease owner, Function<LogDescriptor, List<LogRecord>> logged) {
+      Lease owner, Map<LogDescriptor, LogContent> logged, long startNanos) {
     String incarnation = owner.getIncarnation();
     return leases
         .verifyVersion(incarnation, leases.readLease(incarnation, PRIORITY), PRIORITY)
         .thenApply(BucketReader::removeSecret)
         .thenCompose(current ->
-            (LeaseStore.hasFinalRecords(current)
-                    ? readFinalRecords(current)
-                    : RecordReplay.collectRecords(
-                        scope, layers, current, log -> completedFuture(logged.apply(log))))
-                .thenApply(records -> new UnresolvedLog(current, records)));
+            LeaseStore.hasFinalRecords(current)
+                ? readFinalRecords(current)
+                    .thenApply(records -> new UnresolvedLog(current, records))
+                : collectCertainRecords(current, logged, startNanos));
+  }
+
+  /**
+   * A provisional record was either never acknowledged, or its segments were deleted. Only the
+   * recovery decides whether it counts, unless the owner has committed it in another log.
+   */
+  private CompletableFuture<UnresolvedLog> collectCertainRecords(
+      Lease owner, Map<LogDescriptor, LogContent> logged, long startNanos) {
+    CompletableFuture<List<LogRecord>> certain =
+        collectRecords(owner, logged, LogContent::listCertainRecords);
+    CompletableFuture<List<LogRecord>> possible =
+        logged.values().stream()
+                .anyMatch(content -> content.hasProvisionalRecords(owner.getIncarnation()))
+            ? collectRecords(owner, logged, LogContent::listRecords)
+            : certain;
+    return certain.thenCompose(records ->
+        possible.thenCompose(possibleRecords ->
+            possibleRecords.size() == records.size()
+                ? completedFuture(new UnresolvedLog(owner, records))
+                : awaitRecovery(owner, startNanos)));
+  }
+
+  private CompletableFuture<List<LogRecord>> collectRecords(
+      Lease owner,
+      Map<LogDescriptor, LogContent> logged,
+      BiFunction<LogContent, String, List<LogRecord>> listRecords) {
+    return RecordReplay.collectRecords(
+        scope,
+        layers,
+        owner,
+        log ->
+            completedFuture(
+                Optional.ofNullable(logged.get(log))
+                    .map(content -> listRecords.apply(content, owner.getIncarnation()))
+                    .orElse(List.of())));
+  }
+
+  private CompletableFuture<UnresolvedLog> awaitRecovery(Lease owner, long startNanos) {
+    if (scope.hasElapsed(startNanos, RECOVERY_TIMEOUT)) {
+      throw new RecoveryPendingException(owner, RECOVERY_TIMEOUT);
+    }
+    return scope
+        .sleep(RECOVERY_POLL_INTERVAL)
+        .thenCompose(_ -> readUnresolvedLogs(List.of(owner), startNanos))
+        .thenApply(List::getFirst);
   }
 
   /** Returns the content of a leaf {@code record} that was read after {@code log}. */
@@ -253,7 +292,10 @@ public final class BucketReader {
         Stream.concat(
                 owner.getRollUpsList().stream()
                     .map(rollUp -> layers.readAll(rollUp.getLayer(), PRIORITY)),
-                owner.getLogsList().stream().map(log -> readLog(owner, log)))
+                owner.getLogsList().stream()
+                    .map(log ->
+                        readLog(log)
+                            .thenApply(content -> content.listRecords(owner.getIncarnation()))))
             .toList(),
         this::findDamage);
   }
@@ -275,7 +317,7 @@ public final class BucketReader {
         : layers.readAll(owner.getRecoveredRecords(), PRIORITY);
   }
 
-  private CompletableFuture<List<LogRecord>> readLog(Lease owner, LogDescriptor log) {
-    return new LogReader(bucket, leases, log, PRIORITY).readUnsealed(owner.getIncarnation());
+  private CompletableFuture<LogContent> readLog(LogDescriptor log) {
+    return new LogReader(bucket, leases, log, PRIORITY).readUnsealed();
   }
 }

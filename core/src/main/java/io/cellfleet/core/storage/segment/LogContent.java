@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The batches of one log that a recovery may need. A shared log holds those of a whole fleet, so
@@ -26,7 +27,7 @@ import java.util.TreeMap;
  * it. Not thread-safe.
  */
 public final class LogContent {
-  private record StoredBatch(String key, ByteString bytes) {}
+  private record StoredBatch(String key, ByteString bytes, boolean provisional) {}
 
   /** By client, and then by the sequence of the batch's last record. */
   private final Map<String, NavigableMap<Long, StoredBatch>> batchesByClient =
@@ -38,10 +39,27 @@ public final class LogContent {
   LogContent() {}
 
   public List<LogRecord> listRecords(String incarnation) {
+    return parseRecords(streamBatches(incarnation));
+  }
+
+  /** Returns the records that every recovery includes, also one that has already read the log. */
+  public List<LogRecord> listCertainRecords(String incarnation) {
+    return parseRecords(streamBatches(incarnation).filter(batch -> !batch.provisional()));
+  }
+
+  public boolean hasProvisionalRecords(String incarnation) {
+    return streamBatches(incarnation).anyMatch(StoredBatch::provisional);
+  }
+
+  private Stream<StoredBatch> streamBatches(String incarnation) {
     return batchesByClient
         .getOrDefault(incarnation, Collections.emptyNavigableMap())
         .values()
-        .stream()
+        .stream();
+  }
+
+  private static List<LogRecord> parseRecords(Stream<StoredBatch> batches) {
+    return batches
         .flatMap(batch ->
             Frames.parsePayload(batch.key(), batch.bytes(), LogBatch.parser())
                 .getRecordsList()
@@ -57,8 +75,11 @@ public final class LogContent {
     return List.copyOf(batchesByClient.keySet());
   }
 
-  /** Adds a serialized {@link LogBatch} of the object {@code key}. */
-  void addBatch(String key, ByteString batch) {
+  /**
+   * Adds a serialized {@link LogBatch} of the object {@code key}. It is {@code provisional} if a
+   * running recovery may have missed it.
+   */
+  void addBatch(String key, ByteString batch, boolean provisional) {
     String client = "";
     long lastSequence;
     CodedInputStream input = batch.newCodedInput();
@@ -87,7 +108,8 @@ public final class LogContent {
       retainedBytes += addedBytes;
       // A copy, because the batch shares the array of its whole segment.
       batches.put(
-          lastSequence, new StoredBatch(key, ByteString.copyFrom(batch.asReadOnlyByteBuffer())));
+          lastSequence,
+          new StoredBatch(key, ByteString.copyFrom(batch.asReadOnlyByteBuffer()), provisional));
     }
   }
 

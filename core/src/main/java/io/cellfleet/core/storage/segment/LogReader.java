@@ -7,7 +7,6 @@ import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.WeightedSemaphore;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogMark;
-import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.Segment;
 import io.cellfleet.core.proto.WrittenLog;
 import io.cellfleet.core.storage.bucket.Bucket;
@@ -91,23 +90,33 @@ public final class LogReader {
     return new WeightedSemaphore(MAX_READING_BYTES);
   }
 
-  /** Returns the records of {@code incarnation} that the log holds now. Its writer may add more. */
-  public CompletableFuture<List<LogRecord>> readUnsealed(String incarnation) {
-    return readUnsealedBatches().thenApply(content -> content.listRecords(incarnation));
-  }
-
-  /** Like {@link #readUnsealed}, for all of the log's clients. */
-  public CompletableFuture<LogContent> readUnsealedBatches() {
+  /**
+   * Returns what the log holds now, without sealing it. Its writer may add more.
+   *
+   * <p>Seals do not stop a delayed mark. A recovery reads the marks only once the log has a seal or
+   * is closed, so from then on, a batch that only a mark holds is provisional.
+   */
+  public CompletableFuture<LogContent> readUnsealed() {
     CompletableFuture<LogMark> mark = marks.readMergedMark();
     return mark.thenCompose(_ -> readWrittenLog())
-        .thenCompose(written -> findExtent(written.getFloorSlot()))
-        .thenCompose(this::addUnlistedSlots)
-        .thenCompose(extent -> readVerifiedBatches(extent, mark));
+        .thenCompose(written ->
+            findExtent(written.getFloorSlot())
+                .thenCompose(this::addUnlistedSlots)
+                .thenCompose(extent ->
+                    readVerifiedBatches(
+                        extent,
+                        mark,
+                        written.getClosed()
+                            || knownSegments.values().stream().anyMatch(Segment::getSeal))));
   }
 
-  /** Reads a log that is sealed or closed after {@code extent}. */
-  CompletableFuture<LogContent> readBatches(Extent extent) {
-    return readVerifiedBatches(extent, marks.readMergedMark());
+  /**
+   * Reads a log that ends after {@code extent}. {@code stopped} completes once it is closed or has
+   * a seal above the extent, which {@link #readUnsealed} relies on.
+   */
+  CompletableFuture<LogContent> readBatches(Extent extent, CompletableFuture<?> stopped) {
+    return readVerifiedBatches(
+        extent, marks.readMergedMark(stopped), /* provisionalMarks= */ false);
   }
 
   static CorruptObjectException reportMissingSlot(LogDescriptor log, long slot) {
@@ -116,7 +125,7 @@ public final class LogReader {
   }
 
   private CompletableFuture<LogContent> readVerifiedBatches(
-      Extent extent, CompletableFuture<LogMark> mergedMark) {
+      Extent extent, CompletableFuture<LogMark> mergedMark, boolean provisionalMarks) {
     return readSegments(extent)
         .thenCombine(
             mergedMark.thenCompose(mark -> marks.verifyLastSlot(extent.lastSlot(), mark.getSlot())),
@@ -125,7 +134,8 @@ public final class LogReader {
               mergedMark
                   .resultNow()
                   .getBatchesList()
-                  .forEach(batch -> content.addBatch(LogKeys.getMarkPrefix(log), batch));
+                  .forEach(batch ->
+                      content.addBatch(LogKeys.getMarkPrefix(log), batch, provisionalMarks));
               return content;
             });
   }
@@ -312,7 +322,9 @@ public final class LogReader {
 
   private void addBatches(LogContent content, long slot, Segment segment) {
     String key = LogKeys.getSlotKey(log, slot);
-    segment.getBatchesList().forEach(batch -> content.addBatch(key, batch));
+    segment
+        .getBatchesList()
+        .forEach(batch -> content.addBatch(key, batch, /* provisional= */ false));
   }
 
   CompletableFuture<WrittenLog> readWrittenLog() {

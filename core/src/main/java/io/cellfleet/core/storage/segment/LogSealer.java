@@ -17,6 +17,7 @@ import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.segment.LogReader.Extent;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -62,7 +63,7 @@ public final class LogSealer {
    * can confirm.
    */
   public CompletableFuture<LogContent> sealAndRead() {
-    return sealLog().thenCompose(reader::readBatches);
+    return sealLog().thenCompose(extent -> reader.readBatches(extent, completedFuture(null)));
   }
 
   /**
@@ -81,8 +82,11 @@ public final class LogSealer {
   }
 
   private CompletableFuture<LogContent> sealWhileReading(Extent extent) {
-    CompletableFuture<LogContent> batches = reader.readBatches(extent);
-    return createSeals(extent.lastSlot())
+    List<CompletableFuture<Boolean>> seals = startSeals(extent.lastSlot());
+    CompletableFuture<LogContent> batches =
+        reader.readBatches(
+            extent, CompletableFuture.anyOf(seals.toArray(CompletableFuture[]::new)));
+    return Futures.mapAll(seals, Function.identity())
         .thenCompose(sealed -> sealed.contains(false) ? sealAndRead() : batches);
   }
 
@@ -185,9 +189,13 @@ public final class LogSealer {
   }
 
   private CompletableFuture<List<Boolean>> createSeals(long lastSlot) {
-    List<Long> slots =
-        LongStream.rangeClosed(lastSlot + 1, lastSlot + log.getWindow()).boxed().toList();
-    return Futures.mapAll(slots, this::createSeal);
+    return Futures.mapAll(startSeals(lastSlot), Function.identity());
+  }
+
+  private List<CompletableFuture<Boolean>> startSeals(long lastSlot) {
+    return LongStream.rangeClosed(lastSlot + 1, lastSlot + log.getWindow())
+        .mapToObj(this::createSeal)
+        .toList();
   }
 
   /** Returns whether {@code slot} holds a seal afterwards. */

@@ -33,7 +33,12 @@ final class MarkReader {
    * prefixes of the log, so no other mark adds to that. The slot is 0 if the log has no marks.
    */
   CompletableFuture<LogMark> readMergedMark() {
-    return findWrittenLog().thenCompose(this::readMarks);
+    return readMergedMark(completedFuture(null));
+  }
+
+  /** Reads the lease at once, and the marks after {@code start}. */
+  CompletableFuture<LogMark> readMergedMark(CompletableFuture<?> start) {
+    return findWrittenLog().thenCompose(written -> start.thenCompose(_ -> readMarks(written)));
   }
 
   /**

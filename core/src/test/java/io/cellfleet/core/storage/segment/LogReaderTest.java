@@ -120,7 +120,7 @@ class LogReaderTest {
     LogContent content =
         environment.loop.awaitResult(
             new LogReader(bucket, new LeaseStore(environment.scope, bucket), LOG, Priority.RECOVERY)
-                .readUnsealedBatches());
+                .readUnsealed());
 
     assertThat(listSequences(content, "lagging")).hasSize(SLOT_COUNT);
   }
