@@ -1,5 +1,7 @@
 package io.cellfleet.core.cell.execution;
 
+import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellError;
@@ -41,6 +43,14 @@ record CommandEvaluator(
       new CommandOutcome.Refusal(
           CellErrors.buildOverloadResponse("idempotency records for this cell"));
 
+  /**
+   * A cell with fewer idempotency records gets small ones beyond {@code getMaxReplyBytes()}. A few
+   * large replies would otherwise exclude all of its commands until they expire.
+   */
+  private static final int GUARANTEED_RECORD_COUNT = 2_000;
+
+  private static final int MAX_SMALL_RECORD_BYTES = 2 << 10;
+
   /** Returns the outcome of a command that must not run on {@code appliedState}. */
   Optional<CommandOutcome> findEarlyOutcome(Invocation invocation, CellState appliedState) {
     CellState state = appliedState.expireReplies(horizonDateSeconds);
@@ -74,7 +84,7 @@ record CommandEvaluator(
     if (RestoreSteps.isLocked(state.data()) && !invocation.request().hasRestoreStep()) {
       return Optional.of(RestoreRequests.CELL_LOCKED);
     }
-    if (!hasCapacityForRecord(state)) {
+    if (!hasCapacityForRecord(state) && !hasCapacityForSmallRecord(state)) {
       return Optional.of(TOO_MANY_RECORDS);
     }
     // Check the precondition after the idempotency lookup. A command's own write changes the cell's
@@ -113,6 +123,11 @@ record CommandEvaluator(
             && IdempotencyRecords.countBytesSince(state, retentionStartSeconds) < limitBytes);
   }
 
+  private static boolean hasCapacityForSmallRecord(CellState state) {
+    return Iterators.advance(state.replies().scanFrom(ByteString.EMPTY), GUARANTEED_RECORD_COUNT)
+        < GUARANTEED_RECORD_COUNT;
+  }
+
   /**
    * Returns the outcome of a command whose cell code had {@code uncheckedResult} on {@code
    * appliedState}.
@@ -127,6 +142,9 @@ record CommandEvaluator(
     CellState state = appliedState.expireReplies(horizonDateSeconds);
     CellChange change =
         state.createChange(invocation.cellId(), invocation.request(), result, stampSeconds);
+    if (change.getReplies().size() > MAX_SMALL_RECORD_BYTES && !hasCapacityForRecord(state)) {
+      return TOO_MANY_RECORDS;
+    }
     boolean defersReply = PendingReplies.defersReply(invocation.request(), result);
     if (!defersReply) {
       change = addKeyEntry(change, invocation, state, result);
