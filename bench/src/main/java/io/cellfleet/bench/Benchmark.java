@@ -91,7 +91,8 @@ public record Benchmark(
         outputDirectory);
     var random = new SplittableRandom(seed);
     var cells = new CellPopulation(workload, random.nextLong());
-    CellPopulation population = subscriptionCount > 0 ? cells.withHotInventory() : cells;
+    CellPopulation population =
+        subscriptionCount > 0 || workload.isSale() ? cells.withHotInventory() : cells;
     String failure = null;
     var probeSamples = new ArrayList<NetworkProbe.Sample>();
     var feedChecker = new FeedChecker();
@@ -111,7 +112,7 @@ public record Benchmark(
                 routeToOwner);
         var subscriptions = new SubscriptionLoad(fleet, history);
         var feed = new FeedFollower(fleet, history, feedChecker, getToken("CELLFLEET_API_TOKEN"));
-        var coldLoad = new ColdLoad(coldWorkload, fleet, seed)) {
+        var coldLoad = new ColdLoad(coldWorkload, fleet, partition, seed)) {
       if (fleetOptions instanceof FleetOptions.Local) {
         fleet.waitUntilReady(fleet.getNodes());
       } else if (partition.isPrimary()) {
@@ -215,7 +216,8 @@ public record Benchmark(
     if (coldWorkload.isEnabled()) {
       reportProgress(
           history, "Seeding %,d dormant cells".formatted(coldWorkload.dormantCellCount()));
-      store.runSeeder(coldWorkload.listSeedArguments(), outputDirectory.resolve("logs/seed.log"));
+      store.runSeeder(
+          coldWorkload.listSeedArguments(workload), outputDirectory.resolve("logs/seed.log"));
     }
   }
 

@@ -207,6 +207,10 @@ public final class Fleet implements AutoCloseable {
     return requireNonNull(processes, "The processes of a remote fleet cannot be controlled");
   }
 
+  public boolean hasStore() {
+    return store != null;
+  }
+
   public StoreControl getStore() {
     return requireNonNull(store, "No store URL was given");
   }

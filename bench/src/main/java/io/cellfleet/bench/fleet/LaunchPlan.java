@@ -37,6 +37,7 @@ public final class LaunchPlan {
   private final FleetOptions.Local options;
   private final int nodeCount;
   private final long memoryLimitBytes;
+  private final long machineBytes;
   private final long nodeHeapBytes;
   private final Path logDirectory;
   private final String bucketPath;
@@ -58,7 +59,7 @@ public final class LaunchPlan {
         options.memoryLimitBytes() > 0 || memoryFill == 0
             ? options.memoryLimitBytes()
             : (long) (stateBytesPerNode / memoryFill);
-    long machineBytes =
+    machineBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     long sufficientHeapBytes =
         Math.max(
@@ -171,7 +172,8 @@ public final class LaunchPlan {
     if (options.upstream() != null) {
       command.add("--upstream=" + options.upstream());
     }
-    return createCommand("store", command, "");
+    // The default limit is that of the heap, which is too small for the objects of a sale.
+    return createCommand("store", command, "-XX:MaxDirectMemorySize=" + machineBytes / 4 * 3);
   }
 
   ProcessBuilder createNodeCommand(NodeAddress node, String appVersion) throws IOException {

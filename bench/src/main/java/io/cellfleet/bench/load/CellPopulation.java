@@ -6,6 +6,11 @@ import java.util.random.RandomGenerator;
 
 /** The id, type and initial size of every cell, derived from the seed. Immutable. */
 public final class CellPopulation {
+  /** The hot cell of a sale has a fixed name, so that its idempotency keys can be seeded. */
+  public static final String HOT_CELL_TYPE = "inventory";
+
+  public static final String HOT_CELL_ID = "hot";
+
   private static final int KIB = 1 << 10;
   private static final int MIB = 1 << 20;
   private static final int LARGEST_CELL_BYTES = 20 * MIB;
@@ -16,12 +21,14 @@ public final class CellPopulation {
   private static final int MAX_ENTRY_BYTES = 16 * KIB;
 
   private final String idPrefix;
+  private final boolean isSale;
   private final CellType[] types;
   private final int[] sizes;
 
   public CellPopulation(Workload workload, long seed) {
     var random = new SplittableRandom(seed);
     idPrefix = Integer.toUnsignedString(random.nextInt(), 36) + "-";
+    isSale = workload.isSale();
     types = new CellType[workload.cellCount()];
     sizes = new int[workload.cellCount()];
     long remainingLargestCount = (long) workload.largestCellsPerNode() * workload.nodeCount();
@@ -37,7 +44,8 @@ public final class CellPopulation {
     }
   }
 
-  private CellPopulation(String idPrefix, CellType[] types, int[] sizes) {
+  private CellPopulation(String idPrefix, boolean isSale, CellType[] types, int[] sizes) {
+    this.isSale = isSale;
     this.idPrefix = idPrefix;
     this.types = types;
     this.sizes = sizes;
@@ -45,10 +53,15 @@ public final class CellPopulation {
 
   /** Returns a copy whose first cell, which is the hot one, is an inventory. */
   public CellPopulation withHotInventory() {
-    var copy = new CellPopulation(idPrefix, types.clone(), sizes.clone());
+    var copy = new CellPopulation(idPrefix, isSale, types.clone(), sizes.clone());
     copy.types[0] = CellType.INVENTORY;
     copy.sizes[0] = Math.min(sizes[0], MIB);
     return copy;
+  }
+
+  /** Returns whether {@code cell}, as a history names it, is the hot cell of a sale. */
+  public static boolean isHotCell(String cell) {
+    return cell.equals(HOT_CELL_TYPE + "/" + HOT_CELL_ID);
   }
 
   public long getTotalBytes() {
@@ -60,7 +73,7 @@ public final class CellPopulation {
   }
 
   String getId(int cellIndex) {
-    return idPrefix + cellIndex;
+    return isSale && cellIndex == 0 ? HOT_CELL_ID : idPrefix + cellIndex;
   }
 
   CellType getType(int cellIndex) {

@@ -12,6 +12,14 @@ import java.util.SplittableRandom;
 public record DormantCart(int index, int lineCount, int noteLength, boolean isOverwritten) {
   public static final String TYPE = "cart";
 
+  /** The command that a dormant or new cart gets. It raises the quantity of the first line. */
+  public static final String COMMAND_METHOD = "addItem";
+
+  public static final String COMMAND_ARGUMENT = "{\"sku\":\"" + formatSku(0) + "\",\"quantity\":1}";
+
+  /** If keys are seeded, the carts below this index have one for that command. */
+  public static final int SEEDED_KEY_COUNT = 200;
+
   private static final int MAX_NOTE_LENGTH = 16 << 10;
   private static final double OVERWRITTEN_SHARE = 0.05;
   private static final int TEXT_OFFSET_COUNT = 1 << 20;
@@ -28,6 +36,10 @@ public record DormantCart(int index, int lineCount, int noteLength, boolean isOv
 
   public String formatId() {
     return "dormant-" + index;
+  }
+
+  public String formatSeededKey() {
+    return "seeded-" + index;
   }
 
   /** SKUs sort like their line indexes. */

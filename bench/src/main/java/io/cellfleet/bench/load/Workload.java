@@ -39,6 +39,7 @@ public record Workload(
           new Workload("full-cache", 3, 6_000, 1_500, 0, 0, 0.5, 1, 0, 0.3, 900, 375),
           new Workload("large-cells", 3, 600, 1_200, 2.5, 0, 0.5, 1, 8, 2.5, 3_500, 5_500),
           new Workload("growth", 600, 4_000_000, 300_000, 3_000, 0, 0.5, 1, 0, 0, 3_500, 5_500),
+          new Workload("sale", 60, 400_000, 47_485, 3_000, 50_000, 0.5, 1, 0, 0, 3_500, 5_500),
           new Workload("sale-three", 3, 21_000, 2_374, 0, 50_000, 0.5, 1, 0, 0, 900, 1_500));
 
   public Workload {

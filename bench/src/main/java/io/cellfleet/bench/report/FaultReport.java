@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param writes all writes, whatever their cell and entry node
  * @param failedCells requests for the failed nodes' cells through healthy entry nodes
  * @param otherCells requests for other nodes' cells through healthy entry nodes
+ * @param hotCell requests for the hot cell of a sale, which the other latencies omit
  * @param servedAgain for each sampled cell of the failed nodes, from the fault to the first answer
  * @param healthyEntryErrors attempts at healthy entry nodes that got no 200 or 409, by outcome
  * @param secondsUntilNormal null if write latency did not become normal within the window
@@ -26,6 +27,7 @@ public record FaultReport(
     Latency writes,
     Latency failedCells,
     Latency otherCells,
+    Latency hotCell,
     Latency servedAgain,
     Map<String, Long> healthyEntryErrors,
     @Nullable Double secondsUntilNormal,

@@ -7,6 +7,7 @@ import io.cellfleet.bench.history.Event;
 import io.cellfleet.bench.history.EventLog;
 import io.cellfleet.bench.history.EventType;
 import io.cellfleet.bench.history.Operation;
+import io.cellfleet.bench.load.CellPopulation;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -31,11 +32,13 @@ final class FaultStatistics {
       LatencyRecorder writes,
       LatencyRecorder failedCells,
       LatencyRecorder otherCells,
+      LatencyRecorder hotCell,
       LatencyRecorder servedAgain,
       ConcurrentMap<String, Long> healthyEntryErrors,
       RecoveryTimeline timeline) {
     Measurements() {
       this(
+          new LatencyRecorder(),
           new LatencyRecorder(),
           new LatencyRecorder(),
           new LatencyRecorder(),
@@ -48,6 +51,7 @@ final class FaultStatistics {
       writes.addAll(other.writes);
       failedCells.addAll(other.failedCells);
       otherCells.addAll(other.otherCells);
+      hotCell.addAll(other.hotCell);
       servedAgain.addAll(other.servedAgain);
       other.healthyEntryErrors.forEach(
           (outcome, count) -> healthyEntryErrors.merge(outcome, count, Long::sum));
@@ -91,6 +95,13 @@ final class FaultStatistics {
     List<Operation> operations =
         allOperations.stream().filter(operation -> containsTime(operation.scheduledUs())).toList();
     if (operations.isEmpty()) {
+      return;
+    }
+    if (CellPopulation.isHotCell(operations.getFirst().cell())) {
+      for (Operation operation : operations) {
+        measurements.hotCell().recordDuration(operation.getLatencyUs());
+        countErrors(operation, "hot cell: ");
+      }
       return;
     }
     Optional<AttemptRecord.Reply> lastReply = findReplyBeforeFault(operations);
@@ -137,11 +148,15 @@ final class FaultStatistics {
           .addWrite(
               last.endUs() < faultUs ? offsetUs : Math.max(0, offsetUs), operation.getLatencyUs());
     }
+    countErrors(operation, "");
+  }
+
+  private void countErrors(Operation operation, String prefix) {
     for (AttemptRecord attempt : operation.attempts()) {
       if (attempt.isRefused()
           && attempt.endUs() >= faultUs
           && !failedNodes.contains(attempt.node())) {
-        measurements.healthyEntryErrors().merge(attempt.describeOutcome(), 1L, Long::sum);
+        measurements.healthyEntryErrors().merge(prefix + attempt.describeOutcome(), 1L, Long::sum);
       }
     }
   }
@@ -193,6 +208,7 @@ final class FaultStatistics {
         measurements.writes().toLatency(),
         measurements.failedCells().toLatency(),
         measurements.otherCells().toLatency(),
+        measurements.hotCell().toLatency(),
         measurements.servedAgain().toLatency(),
         new TreeMap<>(measurements.healthyEntryErrors()),
         measurements.timeline().findSecondsUntilNormal(faultEndUs - faultUs, endUs - faultUs),

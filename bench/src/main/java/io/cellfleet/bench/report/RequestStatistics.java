@@ -2,6 +2,7 @@ package io.cellfleet.bench.report;
 
 import io.cellfleet.bench.history.AttemptRecord;
 import io.cellfleet.bench.history.Operation;
+import io.cellfleet.bench.load.CellPopulation;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,6 +13,8 @@ import java.util.concurrent.atomic.AtomicLong;
 record RequestStatistics(
     LatencyRecorder writes,
     LatencyRecorder reads,
+    LatencyRecorder hotCellWrites,
+    LatencyRecorder hotCellReads,
     LatencyRecorder rejections,
     LatencyRecorder metHandoff,
     LatencyRecorder scheduleLag,
@@ -36,6 +39,8 @@ record RequestStatistics(
         new LatencyRecorder(),
         new LatencyRecorder(),
         new LatencyRecorder(),
+        new LatencyRecorder(),
+        new LatencyRecorder(),
         new ConcurrentHashMap<>(),
         new StageStatistics(),
         new TailStatistics(),
@@ -50,7 +55,10 @@ record RequestStatistics(
     Operation operation = sample.operation();
     AttemptRecord last = operation.attempts().getLast();
     long latencyUs = operation.getLatencyUs();
-    if (operation.key() == null) {
+    boolean isHotCell = CellPopulation.isHotCell(operation.cell());
+    if (isHotCell) {
+      (operation.key() == null ? hotCellReads : hotCellWrites).recordDuration(latencyUs);
+    } else if (operation.key() == null) {
       reads.recordDuration(latencyUs);
       readTail.addSample(sample);
     } else if (last.status() == 409) {
@@ -63,7 +71,7 @@ record RequestStatistics(
     scheduleLag.recordDuration(operation.getFirstAttempt().startUs() - operation.scheduledUs());
     if (last.reply() == null) {
       unansweredCount.incrementAndGet();
-    } else if (last.reply().handoff()) {
+    } else if (last.reply().handoff() && !isHotCell) {
       metHandoff.recordDuration(latencyUs);
     }
     if (operation.key() != null && last.status() == 200) {
@@ -71,7 +79,7 @@ record RequestStatistics(
     }
     for (AttemptRecord attempt : operation.attempts()) {
       if (attempt.isRefused()) {
-        refusals.merge(attempt.describeOutcome(), 1L, Long::sum);
+        refusals.merge((isHotCell ? "hot cell: " : "") + attempt.describeOutcome(), 1L, Long::sum);
       }
     }
     slowest.addSample(sample);
@@ -80,6 +88,8 @@ record RequestStatistics(
   void addAll(RequestStatistics other) {
     writes.addAll(other.writes);
     reads.addAll(other.reads);
+    hotCellWrites.addAll(other.hotCellWrites);
+    hotCellReads.addAll(other.hotCellReads);
     rejections.addAll(other.rejections);
     metHandoff.addAll(other.metHandoff);
     scheduleLag.addAll(other.scheduleLag);
@@ -102,6 +112,8 @@ record RequestStatistics(
         lag.count(),
         writes.toLatency(),
         reads.toLatency(),
+        hotCellWrites.toLatency(),
+        hotCellReads.toLatency(),
         rejections.toLatency(),
         metHandoff.toLatency(),
         lag,

@@ -21,6 +21,8 @@ public record StepReport(
    * What clients saw. Latency counts from the scheduled time to the end of the last attempt.
    *
    * @param writes all commands that cell code did not reject, unanswered ones included
+   * @param hotCellWrites the commands to the hot cell of a sale, which {@code writes}, {@code
+   *     reads} and the tails omit
    * @param scheduleLag from the scheduled time until the first attempt was sent
    * @param networkProbe pings beside the load, which involve no protocol work
    * @param eventDelays for each event of a subscription, the time since the acknowledgement of the
@@ -34,6 +36,8 @@ public record StepReport(
       long count,
       Latency writes,
       Latency reads,
+      Latency hotCellWrites,
+      Latency hotCellReads,
       Latency rejections,
       Latency metHandoff,
       Latency scheduleLag,

@@ -54,6 +54,8 @@ final class TextFormatter {
     appendLatency("writes", requests.writes());
     appendLatency("network probe", requests.networkProbe());
     appendLatency("reads", requests.reads());
+    appendLatency("hot cell writes", requests.hotCellWrites());
+    appendLatency("hot cell reads", requests.hotCellReads());
     appendLatency("rejections (409)", requests.rejections());
     appendLatency("met a handoff", requests.metHandoff());
     appendLatency("write to event", requests.eventDelays());
@@ -114,6 +116,7 @@ final class TextFormatter {
     appendLatency("all writes", fault.writes());
     appendLatency("its cells", fault.failedCells());
     appendLatency("other nodes' cells", fault.otherCells());
+    appendLatency("hot cell", fault.hotCell());
     appendLatency("cells served again", fault.servedAgain());
     appendLine(
         "  errors at healthy entry nodes: %s",

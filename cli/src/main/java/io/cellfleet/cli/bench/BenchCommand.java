@@ -125,9 +125,6 @@ public final class BenchCommand implements Callable<Integer> {
         "--preload-concurrency=%s must be positive",
         preloadConcurrency);
     ColdWorkload coldWorkload = workloadOptions.createColdWorkload(workload);
-    checkArgument(
-        !coldWorkload.isEnabled() || fleet instanceof FleetOptions.Local,
-        "Dormant cells need a local fleet; pass --dormant-cells=0 with --node-urls");
     Partition partition = Partition.parsePartition(partitionText);
     checkArgument(
         partition.count() == 1 || (seed != null && fleetOptions.coordinatorUrl != null),

@@ -189,7 +189,9 @@ final class BenchFleetOptions {
     int coreCount =
         requireNonNullElse(
             nodeCoreCount,
-            workload.name().equals("dense") || workload.isSale() ? DENSE_CORE_COUNT : 0);
+            workload.name().equals("dense") || workload.name().equals("sale-three")
+                ? DENSE_CORE_COUNT
+                : 0);
     int maxCoreCount = Runtime.getRuntime().availableProcessors() / workload.nodeCount();
     checkArgument(
         coreCount >= 0 && coreCount <= maxCoreCount,

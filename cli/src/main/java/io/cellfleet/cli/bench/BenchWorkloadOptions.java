@@ -17,7 +17,7 @@ final class BenchWorkloadOptions {
       names = "--workload",
       paramLabel = "NAME",
       description =
-          "tenth, rumbold, dense, throttled, heavy, memory, full-cache, large-cells, growth or sale-three.")
+          "tenth, rumbold, dense, throttled, heavy, memory, full-cache, large-cells, growth, sale or sale-three.")
   String workloadName = "tenth";
 
   @Option(names = "--nodes", paramLabel = "COUNT", description = "Number of nodes.")
@@ -75,7 +75,7 @@ final class BenchWorkloadOptions {
       names = "--dormant-cells",
       paramLabel = "COUNT",
       description =
-          "Further carts of about 10 KB, which are seeded in the bucket of a local fleet.")
+          "Further carts of about 10 KB. They are seeded in the bucket of a local fleet; for a remote one, run `seed` first.")
   @Nullable Integer dormantCellCount;
 
   @Option(
@@ -89,6 +89,14 @@ final class BenchWorkloadOptions {
       paramLabel = "DURATION",
       description = "The erasure period of a bucket with dormant cells.")
   @Nullable Duration erasurePeriod;
+
+  @Option(
+      names = "--seed-keys",
+      arity = "1",
+      paramLabel = "BOOLEAN",
+      description =
+          "Whether a bucket with dormant cells starts with a day of idempotency keys. Default: true for sale and sale-three in format 2.")
+  @Nullable Boolean seedsKeys;
 
   @Option(
       names = "--dormant-rate",
@@ -112,21 +120,30 @@ final class BenchWorkloadOptions {
       names = "--subscriptions",
       paramLabel = "COUNT",
       description =
-          "Event streams of inventories' stock, half of them on the hot cell if there is one. Default: 0, or 10,000 for sale-three.")
+          "Event streams of inventories' stock, half of them on the hot cell if there is one. Default: 0, 10,000 for sale-three and 200,000 for sale.")
   @Nullable Integer subscriptionCount;
 
   int getSubscriptionCount(Workload workload) {
-    int count = requireNonNullElse(subscriptionCount, workload.isSale() ? 10_000 : 0);
+    int count =
+        requireNonNullElse(
+            subscriptionCount,
+            switch (workload.name()) {
+              case "sale" -> 200_000;
+              case "sale-three" -> 10_000;
+              default -> 0;
+            });
     checkArgument(count >= 0, "--subscriptions=%s must not be negative", count);
     return count;
   }
 
   ColdWorkload createColdWorkload(Workload workload) {
     ColdWorkload preset = ColdWorkload.getPreset(workload);
+    int format = requireNonNullElse(seedFormat, preset.seedFormat());
     return new ColdWorkload(
         requireNonNullElse(dormantCellCount, preset.dormantCellCount()),
-        requireNonNullElse(seedFormat, preset.seedFormat()),
+        format,
         requireNonNullElse(erasurePeriod, preset.erasurePeriod()),
+        requireNonNullElse(seedsKeys, preset.seedsKeys() && format == 2),
         requireNonNullElse(dormantRate, preset.dormantRate()),
         requireNonNullElse(newCellRate, preset.newCellRate()),
         requireNonNullElse(deletionRate, preset.deletionRate()));

@@ -1,6 +1,5 @@
 package io.cellfleet.cli.bench;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
@@ -21,6 +20,7 @@ import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.SplitState;
+import io.cellfleet.core.proto.StoredKeys;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.bucket.Frames;
@@ -36,7 +36,7 @@ import io.cellfleet.core.storage.state.CellId;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,11 +44,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Writes each {@link DormantCart} into released shards of the size that a fleet would have reached.
- * A shard has one run with all carts, and one with their overwrites. The event loop of {@code
- * scope} owns each instance.
+ * A shard has one run with all carts, one with their overwrites, and the key files of a {@link
+ * KeySeeder}. The event loop of {@code scope} owns each instance.
  */
 final class BucketSeeder {
   private static final Priority PRIORITY = Priority.RECOVERY;
@@ -60,9 +61,11 @@ final class BucketSeeder {
   private final TaskScope scope;
   private final Bucket bucket;
   private final LayerStore layers;
+  private final KeySeeder keys;
   private final int formatVersion;
 
-  BucketSeeder(TaskScope scope, Bucket bucket, boolean usesFormat2) {
+  BucketSeeder(TaskScope scope, Bucket bucket, boolean usesFormat2, KeySeeder keys) {
+    this.keys = keys;
     this.scope = scope;
     this.bucket = bucket;
     this.layers = new LayerStore(scope, bucket, Tuning.DEFAULT.blockBytes());
@@ -77,33 +80,46 @@ final class BucketSeeder {
         .thenCompose(shards ->
             Futures.mapAll(
                 shards.entrySet(),
-                shard -> limiter.submit(1, () -> writeShard(shard.getKey(), shard.getValue()))))
+                shard ->
+                    limiter.submit(
+                        1,
+                        () ->
+                            scope
+                                .compute(() -> listCarts(shard.getValue()))
+                                .thenCompose(carts -> writeShard(shard.getKey(), carts)))))
         .thenCompose(leaves -> writeMetadata(leaves, erasurePeriod).thenApply(_ -> leaves));
   }
 
-  private Map<ShardId, List<HashedCart>> groupByShard(int cellCount) {
-    List<HashedCart> carts =
-        IntStream.range(0, cellCount)
-            .mapToObj(DormantCart::create)
-            .map(
-                cart -> new HashedCart(CellId.computeHash(DormantCart.TYPE, cart.formatId()), cart))
-            .sorted(Comparator.comparingLong(HashedCart::hash))
-            .toList();
+  /** Returns the indexes of each shard's carts. Objects for 100 million would exceed the heap. */
+  private Map<ShardId, int[]> groupByShard(int cellCount) {
     long maxShardBytes =
         formatVersion == 0
             ? Tuning.DEFAULT.maxShardBytes()
             : Tuning.DEFAULT.getMaxFormat2ShardBytes();
+    long totalBytes = sumBytes(IntStream.range(0, cellCount).mapToObj(DormantCart::create));
     int depth =
-        LongMath.log2(Math.ceilDiv(sumBytes(carts), maxShardBytes * 9 / 10), RoundingMode.CEILING);
-    Map<ShardId, List<HashedCart>> shards = new LinkedHashMap<>();
-    for (long bits = 1L << depth; bits < 2L << depth; bits++) {
-      shards.put(new ShardId(bits), new ArrayList<>());
+        LongMath.log2(Math.ceilDiv(totalBytes, maxShardBytes * 9 / 10), RoundingMode.CEILING);
+    List<IntStream.Builder> indexes =
+        Stream.generate(IntStream::builder).limit(1 << depth).toList();
+    for (int index = 0; index < cellCount; index++) {
+      indexes.get((int) (hashCart(index).hash() >>> (CellId.HASH_BITS - depth))).accept(index);
     }
-    for (HashedCart cart : carts) {
-      var shard = new ShardId((1L << depth) + (cart.hash() >>> (CellId.HASH_BITS - depth)));
-      requireNonNull(shards.get(shard)).add(cart);
-    }
+    Map<ShardId, int[]> shards = new LinkedHashMap<>();
+    indexes.forEach(builder ->
+        shards.put(new ShardId((1L << depth) + shards.size()), builder.build().toArray()));
     return shards;
+  }
+
+  private static List<HashedCart> listCarts(int[] indexes) {
+    return Arrays.stream(indexes)
+        .mapToObj(BucketSeeder::hashCart)
+        .sorted(Comparator.comparingLong(HashedCart::hash))
+        .toList();
+  }
+
+  private static HashedCart hashCart(int index) {
+    DormantCart cart = DormantCart.create(index);
+    return new HashedCart(CellId.computeHash(DormantCart.TYPE, cart.formatId()), cart);
   }
 
   private CompletableFuture<OwnershipRecord> writeShard(ShardId shard, List<HashedCart> carts) {
@@ -112,7 +128,11 @@ final class BucketSeeder {
         carts.stream().filter(hashed -> hashed.cart().isOverwritten()).toList();
     return writeRun(record, carts, BucketSeeder::buildCreation)
         .thenCompose(_ -> writeRun(record, overwritten, BucketSeeder::buildOverwrite))
-        .thenApply(_ -> record.build());
+        .thenCombine(
+            keys.writeRuns(shard),
+            (_, runs) ->
+                (runs.isEmpty() ? record : record.setKeys(StoredKeys.newBuilder().addAllRuns(runs)))
+                    .build());
   }
 
   private CompletableFuture<Void> writeRun(
@@ -120,7 +140,10 @@ final class BucketSeeder {
       List<HashedCart> carts,
       Function<HashedCart, CellChange> buildChange) {
     // Release 60a4fa4 writes a run as one layer.
-    long fileBytes = formatVersion == 0 ? Long.MAX_VALUE : layers.computeFileBytes(sumBytes(carts));
+    long fileBytes =
+        formatVersion == 0
+            ? Long.MAX_VALUE
+            : layers.computeFileBytes(sumBytes(carts.stream().map(HashedCart::cart)));
     var writer =
         new CheckpointWriter(layers, record, record.getGeneration(), fileBytes, PRIORITY, _ -> {});
     CompletableFuture<Void> written = completedFuture(null);
@@ -169,10 +192,8 @@ final class BucketSeeder {
         .setFormatVersion(formatVersion);
   }
 
-  private static long sumBytes(List<HashedCart> carts) {
-    return carts.stream()
-        .mapToLong(hashed -> (long) hashed.cart().lineCount() * hashed.cart().noteLength())
-        .sum();
+  private static long sumBytes(Stream<DormantCart> carts) {
+    return carts.mapToLong(cart -> (long) cart.lineCount() * cart.noteLength()).sum();
   }
 
   private static CellChange buildCreation(HashedCart hashed) {

@@ -3,12 +3,16 @@ package io.cellfleet.cli.bench;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.inspection.BucketConnection;
 import io.cellfleet.cli.inspection.BucketOptions;
+import io.cellfleet.core.base.config.Tuning;
+import io.cellfleet.core.proto.LayerRun;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.keyfile.KeyFileStore;
 import io.cellfleet.core.storage.layer.Layers;
 import io.cellfleet.core.storage.settings.SettingsStore;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,6 +45,18 @@ public final class SeedCommand implements Runnable {
       description = "The fleet's erasure period, as in the command settings.")
   private Duration erasurePeriod = SettingsStore.DEFAULT_ERASURE_PERIOD;
 
+  @Option(
+      names = "--key-rate",
+      paramLabel = "RATE",
+      description = "Store the idempotency keys of a day with this many commands per second.")
+  private double keyRate;
+
+  @Option(
+      names = "--hot-key-rate",
+      paramLabel = "RATE",
+      description = "Likewise, for the hot cell of the workloads sale and sale-three.")
+  private double hotKeyRate;
+
   @Override
   public void run() {
     if (cellCount <= 0 || (format != FormatVersion.FORMAT_1 && format != FormatVersion.FORMAT_2)) {
@@ -49,6 +65,14 @@ public final class SeedCommand implements Runnable {
           "--cells is %d and --format is %d, expected a positive count and 1 or 2"
               .formatted(cellCount, format));
     }
+    if (keyRate < 0
+        || hotKeyRate < 0
+        || (keyRate + hotKeyRate > 0 && format == FormatVersion.FORMAT_1)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--key-rate is %s and --hot-key-rate is %s, expected at least 0, and 0 with --format=1"
+              .formatted(keyRate, hotKeyRate));
+    }
     try (BucketConnection connection = bucket.openConnection()) {
       if (connection.callBucket((_, store) -> store.containsPrefix("", Priority.OWNERSHIP))) {
         throw new CommandException(
@@ -56,13 +80,26 @@ public final class SeedCommand implements Runnable {
       }
       List<OwnershipRecord> leaves =
           connection.callBucket((scope, store) ->
-              new BucketSeeder(scope, store, format == FormatVersion.FORMAT_2)
+              new BucketSeeder(
+                      scope,
+                      store,
+                      format == FormatVersion.FORMAT_2,
+                      new KeySeeder(
+                          scope,
+                          new KeyFileStore(scope, store, Tuning.DEFAULT.blockBytes()),
+                          keyRate,
+                          hotKeyRate,
+                          Instant.now().getEpochSecond()))
                   .writeFleet(cellCount, erasurePeriod));
       spec.commandLine()
           .getOut()
           .printf(
-              "Seeded %,d cells in %d shards: %,d bytes of layers, and %,d of ownership records.%n",
+              "Seeded %,d cells and %,d idempotency keys in %d shards: %,d bytes of layers, and %,d of ownership records.%n",
               cellCount,
+              leaves.stream()
+                  .flatMap(leaf -> leaf.getKeys().getRunsList().stream())
+                  .mapToLong(LayerRun::getEntryCount)
+                  .sum(),
               leaves.size(),
               leaves.stream().mapToLong(leaf -> Layers.sumBytes(leaf.getLayersList())).sum(),
               leaves.stream().mapToLong(OwnershipRecord::getSerializedSize).sum());

@@ -179,7 +179,7 @@ public final class KeyFileStore {
         Optional.empty());
   }
 
-  RunWriter createWriter(
+  public RunWriter createWriter(
       long oldestDateSeconds, long newestDateSeconds, KeyRetention retention, Priority priority) {
     LayerRun.Builder run =
         LayerRun.newBuilder()

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
  * Writes ascending entries as the files of one run, and buffers about one file. The caller awaits
  * each call before the next. The node's event loop owns each instance.
  */
-final class RunWriter {
+public final class RunWriter {
   private final TaskScope scope;
   private final Bucket bucket;
   private final LayerRun.Builder run;
@@ -39,13 +39,13 @@ final class RunWriter {
     this.priority = priority;
   }
 
-  CompletableFuture<Void> appendEntries(List<KeyEntry> sorted) {
+  public CompletableFuture<Void> appendEntries(List<KeyEntry> sorted) {
     buffer.addAll(sorted);
     return writeFiles(maxFileEntryCount);
   }
 
   /** The run has no file if no entry was appended. */
-  CompletableFuture<IndexedRun> finishRun() {
+  public CompletableFuture<IndexedRun> finishRun() {
     return writeFiles(1).thenApply(_ -> new IndexedRun(run.build(), new RunIndex(blocks)));
   }
 

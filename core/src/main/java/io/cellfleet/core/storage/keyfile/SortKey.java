@@ -18,11 +18,11 @@ public record SortKey(long high, long low) implements Comparable<SortKey> {
         digestLow);
   }
 
-  static SortKey getLowest(ShardId shard) {
+  public static SortKey getLowest(ShardId shard) {
     return create(shard.getStartHash(), 0, 0);
   }
 
-  static SortKey getHighest(ShardId shard) {
+  public static SortKey getHighest(ShardId shard) {
     return create(shard.getEndHash() - 1, -1, -1);
   }
 
