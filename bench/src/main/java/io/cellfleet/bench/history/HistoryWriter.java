@@ -23,15 +23,18 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: all operations of a cell go to one file, so files can be checked independently. No
  * operation is dropped: a full queue blocks the caller, and {@link #close} reports a write error.
  *
- * <p>Thread-safe. A dedicated thread encodes and compresses operations.
+ * <p>Thread-safe. The caller encodes an operation, while that is in its CPU's cache, and a
+ * dedicated thread compresses it. One thread could not do both for 30,000 operations a second.
  */
 public final class HistoryWriter implements AutoCloseable {
   static final String EVENTS_FILE = "events.jsonl";
   private static final int PARTITION_COUNT = 64;
   private static final int BUFFER_BYTES = 64 << 10;
 
+  private record EncodedOperation(OutputStream partition, byte[] json) {}
+
   private final long originNanos = System.nanoTime();
-  private final BlockingQueue<Operation> queue = new ArrayBlockingQueue<>(1 << 19);
+  private final BlockingQueue<EncodedOperation> queue = new ArrayBlockingQueue<>(1 << 19);
   private final List<OutputStream> partitions = new ArrayList<>();
   private final Closer files = Closer.create();
   private final OutputStream events;
@@ -71,7 +74,10 @@ public final class HistoryWriter implements AutoCloseable {
   }
 
   public void recordOperation(Operation operation) {
-    Uninterruptibles.putUninterruptibly(queue, operation);
+    OutputStream partition =
+        partitions.get(Math.floorMod(operation.cell().hashCode(), PARTITION_COUNT));
+    Uninterruptibles.putUninterruptibly(
+        queue, new EncodedOperation(partition, Json.MAPPER.writeValueAsBytes(operation)));
   }
 
   public void recordEvent(EventType type, String node) {
@@ -90,28 +96,25 @@ public final class HistoryWriter implements AutoCloseable {
   /** Appends an event without buffering, so that the file can be followed during a run. */
   public synchronized void recordEvent(Event event) {
     if (!closed) {
-      writeLine(events, event);
+      writeLine(events, Json.MAPPER.writeValueAsBytes(event));
       recordedEvents.add(event);
     }
   }
 
   private void writeOperations() {
-    var batch = new ArrayList<Operation>();
+    var batch = new ArrayList<EncodedOperation>();
     while (!closed || !queue.isEmpty()) {
       // Polling spares the event loops one thread wake-up per operation.
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
       queue.drainTo(batch);
-      for (Operation operation : batch) {
-        writeLine(
-            partitions.get(Math.floorMod(operation.cell().hashCode(), PARTITION_COUNT)), operation);
-      }
+      batch.forEach(operation -> writeLine(operation.partition(), operation.json()));
       batch.clear();
     }
   }
 
-  private void writeLine(OutputStream stream, Object value) {
+  private void writeLine(OutputStream stream, byte[] json) {
     try {
-      stream.write(Json.MAPPER.writeValueAsBytes(value));
+      stream.write(json);
       stream.write('\n');
     } catch (IOException | RuntimeException e) {
       writeFailure = e;
