@@ -2,7 +2,6 @@ package io.cellfleet.core.storage.layer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.Futures;
@@ -12,24 +11,15 @@ import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecordOrBuilder;
-import io.cellfleet.core.proto.RecordBlock;
 import io.cellfleet.core.storage.bucket.Bucket;
-import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.state.CellId;
-import io.cellfleet.core.storage.state.CellPages;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Writes and reads layers: immutable objects of separately checksummed blocks of records.
@@ -48,18 +38,13 @@ public final class LayerStore {
   private static final int MAX_FILE_BLOCKS = 128;
   private static final int FILES_PER_RUN = 128;
 
-  private record EncodedLayer(Layer layer, ByteString body) {}
-
-  /** Only requests of one priority share a read, so that none waits at a lower priority. */
-  private record IndexRead(String key, Priority priority) {}
-
   private final TaskScope scope;
   private final Bucket bucket;
   private final Function<String, Bucket> findBucket;
   private final int blockBytes;
   private final PrefetchedBlocks prefetched;
   private final IndexCache indexes;
-  private final Map<IndexRead, CompletableFuture<Layer>> indexReads = new HashMap<>();
+  private final IndexReader indexReader;
 
   public LayerStore(TaskScope scope, Bucket bucket, int blockBytes) {
     this(scope, bucket, blockBytes, new IndexCache(DEFAULT_INDEX_CACHE_BYTES));
@@ -87,6 +72,7 @@ public final class LayerStore {
     this.blockBytes = blockBytes;
     this.prefetched = new PrefetchedBlocks(scope, bucket);
     this.indexes = indexes;
+    this.indexReader = new IndexReader(scope, findBucket, indexes);
   }
 
   public int getBlockBytes() {
@@ -150,7 +136,7 @@ public final class LayerStore {
                       ? CellFileFormat.decodeIndex(
                           key, body.substring(CellFileFormat.getIndexOffset(layer)))
                       : layer;
-              decodeBlocks(key, opened.getBlocksList(), body).forEach(_ -> {});
+              LayerFormat.decodeBlocks(key, opened.getBlocksList(), body).forEach(_ -> {});
               return body;
             }));
   }
@@ -158,11 +144,11 @@ public final class LayerStore {
   /** Returns the records in {@code hashes}, each with a whole change. */
   public CompletableFuture<List<LogRecord>> readRange(
       Layer layer, Range<Long> hashes, Priority priority) {
-    if (selectBlocks(layer, hashes).isEmpty()) {
+    if (LayerBlocks.selectBlocks(layer, hashes).isEmpty()) {
       return completedFuture(List.of());
     }
     Layer known = findOpened(layer);
-    List<BlockHandle> blocks = selectCandidates(known, hashes);
+    List<BlockHandle> blocks = LayerBlocks.selectCandidates(known, hashes);
 
     if (blocks.isEmpty()) {
       return completedFuture(List.of());
@@ -179,8 +165,8 @@ public final class LayerStore {
       return openLayer(layer, priority).thenCompose(opened -> readRange(opened, hashes, priority));
     }
     return fetchBlocks(layer.getKey(), blocks, priority)
-        .thenCompose(
-            body -> scope.compute(() -> decodeRange(layer.getKey(), blocks, body, hashes)));
+        .thenCompose(body ->
+            scope.compute(() -> LayerFormat.decodeRange(layer.getKey(), blocks, body, hashes)));
   }
 
   /**
@@ -190,13 +176,13 @@ public final class LayerStore {
   public CompletableFuture<List<CellChange>> readPage(
       Layer layer, CellId cell, ByteString dataKey, Priority priority) {
     Range<Long> hashes = Layers.toRange(cell.hash());
-    if (selectBlocks(layer, hashes).isEmpty()) {
+    if (LayerBlocks.selectBlocks(layer, hashes).isEmpty()) {
       return completedFuture(List.of());
     }
     return openLayer(layer, priority)
         .thenCompose(opened ->
             Futures.flatMapAll(
-                selectPages(selectCandidates(opened, hashes), dataKey),
+                LayerBlocks.selectPages(LayerBlocks.selectCandidates(opened, hashes), dataKey),
                 block ->
                     readBlocks(
                         layer.getKey(),
@@ -208,32 +194,12 @@ public final class LayerStore {
 
   /** Returns {@code layer} with a handle for each block. Only a cell file needs a read for that. */
   public CompletableFuture<Layer> openLayer(Layer layer, Priority priority) {
-    Layer known = findOpened(layer);
-    if (!Layers.isCellFile(known)) {
-      return completedFuture(known);
-    }
-    var id = new IndexRead(layer.getKey(), priority);
-    CompletableFuture<Layer> read = indexReads.get(id);
-    if (read == null) {
-      read =
-          findBucket
-              .apply(layer.getKey())
-              .readRange(
-                  layer.getKey(),
-                  CellFileFormat.getIndexOffset(layer),
-                  layer.getIndexLength(),
-                  priority)
-              .thenCompose(frame -> cacheIndex(layer, frame));
-      indexReads.put(id, read);
-      var _ = read.whenComplete((_, _) -> indexReads.keySet().remove(id));
-    }
-    return read;
+    return indexReader.openLayer(layer, priority);
   }
 
   /** Returns the result of {@link #openLayer} if that needs no read, and else {@code layer}. */
   public Layer findOpened(Layer layer) {
-    Layer opened = Layers.isCellFile(layer) ? indexes.findIndex(layer.getKey()) : null;
-    return opened == null ? layer : opened;
+    return indexReader.findOpened(layer);
   }
 
   /** Returns false if the handles and the cached filters show that no layer has {@code hash}. */
@@ -241,8 +207,8 @@ public final class LayerStore {
     Range<Long> hashes = Layers.toRange(hash);
     return layers.stream()
         .anyMatch(layer ->
-            !selectBlocks(layer, hashes).isEmpty()
-                && !selectCandidates(findOpened(layer), hashes).isEmpty());
+            !LayerBlocks.selectBlocks(layer, hashes).isEmpty()
+                && !LayerBlocks.selectCandidates(findOpened(layer), hashes).isEmpty());
   }
 
   /**
@@ -250,7 +216,8 @@ public final class LayerStore {
    */
   public CompletableFuture<Optional<Long>> findFirstHash(
       Layer layer, long minHash, Priority priority) {
-    List<BlockHandle> blocks = selectBlocks(layer, Range.closedOpen(minHash, Long.MAX_VALUE));
+    List<BlockHandle> blocks =
+        LayerBlocks.selectBlocks(layer, Range.closedOpen(minHash, Long.MAX_VALUE));
     if (blocks.isEmpty() || blocks.getFirst().getFirstHash() >= minHash) {
       return completedFuture(blocks.stream().findFirst().map(BlockHandle::getFirstHash));
     }
@@ -280,7 +247,7 @@ public final class LayerStore {
    * memory allow.
    */
   public void prefetchRange(Layer layer, Range<Long> hashes, long maxBytes) {
-    prefetched.prefetchBlocks(layer.getKey(), selectBlocks(layer, hashes), maxBytes);
+    prefetched.prefetchBlocks(layer.getKey(), LayerBlocks.selectBlocks(layer, hashes), maxBytes);
   }
 
   /**
@@ -288,12 +255,13 @@ public final class LayerStore {
    * been opened, this is an estimate that assumes cells of equal size.
    */
   public static long countBytes(Layer layer, Range<Long> hashes) {
-    long bytes = sumLengths(selectBlocks(layer, hashes));
+    long bytes = LayerBlocks.sumLengths(LayerBlocks.selectBlocks(layer, hashes));
     if (bytes <= MIN_ESTIMATED_BYTES || !Layers.isCellFile(layer)) {
       return bytes;
     }
     Range<Long> span = Layers.getHashes(layer);
-    double fraction = (double) countHashes(span.intersection(hashes)) / countHashes(span);
+    double fraction =
+        (double) LayerBlocks.countHashes(span.intersection(hashes)) / LayerBlocks.countHashes(span);
     return Math.max(MIN_ESTIMATED_BYTES, (long) (fraction * bytes));
   }
 
@@ -302,8 +270,9 @@ public final class LayerStore {
    * with a {@code dataKey}, only the page that covers it.
    */
   public static long countCellBytes(Layer opened, long hash, Optional<ByteString> dataKey) {
-    List<BlockHandle> blocks = selectCandidates(opened, Layers.toRange(hash));
-    return sumLengths(dataKey.map(key -> selectPages(blocks, key)).orElse(blocks));
+    List<BlockHandle> blocks = LayerBlocks.selectCandidates(opened, Layers.toRange(hash));
+    return LayerBlocks.sumLengths(
+        dataKey.map(key -> LayerBlocks.selectPages(blocks, key)).orElse(blocks));
   }
 
   public static long countBytes(List<Layer> layers, Range<Long> hashes) {
@@ -311,7 +280,7 @@ public final class LayerStore {
   }
 
   public static long countBytes(Layer layer) {
-    return sumLengths(layer.getBlocksList());
+    return LayerBlocks.sumLengths(layer.getBlocksList());
   }
 
   TaskScope getScope() {
@@ -333,76 +302,15 @@ public final class LayerStore {
       Layer file, Range<Long> hashes, Priority priority) {
     return fetchBlocks(file.getKey(), file.getBlocksList(), priority)
         .thenCompose(body ->
-            cacheIndex(file, body.substring(CellFileFormat.getIndexOffset(file)))
+            indexReader
+                .cacheIndex(file, body.substring(CellFileFormat.getIndexOffset(file)))
                 .thenCompose(opened ->
                     scope.compute(() -> {
-                      List<BlockHandle> blocks = selectCandidates(opened, hashes);
+                      List<BlockHandle> blocks = LayerBlocks.selectCandidates(opened, hashes);
                       int offset = blocks.isEmpty() ? 0 : (int) blocks.getFirst().getOffset();
-                      return decodeRange(file.getKey(), blocks, body.substring(offset), hashes);
+                      return LayerFormat.decodeRange(
+                          file.getKey(), blocks, body.substring(offset), hashes);
                     })));
-  }
-
-  private CompletableFuture<Layer> cacheIndex(Layer file, ByteString indexFrame) {
-    return scope
-        .compute(() -> CellFileFormat.decodeIndex(file.getKey(), indexFrame))
-        .thenApply(opened -> {
-          indexes.addIndex(opened);
-          return opened;
-        });
-  }
-
-  private static long countHashes(Range<Long> hashes) {
-    return hashes.upperEndpoint() - hashes.lowerEndpoint();
-  }
-
-  /** Like {@link #selectBlocks}, and applies the filters if {@code hashes} is a single hash. */
-  private static List<BlockHandle> selectCandidates(Layer layer, Range<Long> hashes) {
-    List<BlockHandle> blocks = selectBlocks(layer, hashes);
-    return countHashes(hashes) == 1
-            && blocks.stream()
-                .noneMatch(block -> CellFileFormat.passesFilter(block, hashes.lowerEndpoint()))
-        ? List.of()
-        : blocks;
-  }
-
-  /** Returns those of the consecutive {@code blocks} whose key range contains {@code dataKey}. */
-  private static List<BlockHandle> selectPages(List<BlockHandle> blocks, ByteString dataKey) {
-    Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
-    List<BlockHandle> selected = new ArrayList<>();
-    for (int index = 0; index < blocks.size(); index++) {
-      ByteString endKey =
-          index + 1 < blocks.size() ? blocks.get(index + 1).getPageStartKey() : ByteString.EMPTY;
-      if (order.compare(blocks.get(index).getPageStartKey(), dataKey) <= 0
-          && (endKey.isEmpty() || order.compare(dataKey, endKey) < 0)) {
-        selected.add(blocks.get(index));
-      }
-    }
-    return selected;
-  }
-
-  private static long sumLengths(List<BlockHandle> blocks) {
-    return blocks.isEmpty()
-        ? 0
-        : blocks.getLast().getOffset()
-            + blocks.getLast().getLength()
-            - blocks.getFirst().getOffset();
-  }
-
-  private static List<BlockHandle> selectBlocks(Layer layer, Range<Long> hashes) {
-    List<BlockHandle> blocks = layer.getBlocksList();
-    return blocks.subList(
-        countLeadingBlocks(blocks, block -> block.getLastHash() < hashes.lowerEndpoint()),
-        countLeadingBlocks(blocks, block -> block.getFirstHash() < hashes.upperEndpoint()));
-  }
-
-  /**
-   * Binary search for the length of the prefix of {@code blocks} that satisfies {@code condition}.
-   */
-  private static int countLeadingBlocks(
-      List<BlockHandle> blocks, Predicate<BlockHandle> condition) {
-    return -1
-        - Collections.binarySearch(
-            Lists.transform(blocks, block -> condition.test(block) ? -1 : 1), 0);
   }
 
   private List<List<LogRecord>> groupIntoBlocks(List<LogRecord> records) {
@@ -412,34 +320,9 @@ public final class LayerStore {
   private CompletableFuture<Layer> writeBlocks(
       String key, Supplier<List<List<LogRecord>>> blocks, boolean indexed, Priority priority) {
     return scope
-        .compute(() -> encodeLayer(key, blocks.get(), indexed))
+        .compute(() -> LayerFormat.encodeLayer(key, blocks.get(), indexed))
         .thenCompose(encoded ->
             bucket.createUnique(key, encoded.body(), priority).thenApply(_ -> encoded.layer()));
-  }
-
-  private static EncodedLayer encodeLayer(
-      String key, List<List<LogRecord>> blocks, boolean indexed) {
-    Layer.Builder layer = Layer.newBuilder().setKey(key);
-    List<ByteString> frames = new ArrayList<>();
-    long offset = 0;
-    for (List<LogRecord> records : blocks) {
-      ByteString frame =
-          Frames.encode(key, RecordBlock.newBuilder().addAllRecords(records).build());
-      if (indexed && records.stream().anyMatch(LogRecord::hasReference)) {
-        frame = Frames.REFERENCE_MARKER.concat(frame);
-      }
-      frames.add(frame);
-      layer.addBlocks(
-          BlockHandle.newBuilder()
-              .setOffset(offset)
-              .setLength(frame.size())
-              .setWakeupDateSeconds(
-                  CellFileFormat.findEarliestWakeup(Lists.transform(records, LogRecord::getChange)))
-              .setFirstHash(LogRecords.getHash(records.getFirst()))
-              .setLastHash(LogRecords.getHash(records.getLast())));
-      offset += frame.size();
-    }
-    return new EncodedLayer(layer.build(), ByteString.copyFrom(frames));
   }
 
   private CompletableFuture<List<LogRecord>> readBlocks(
@@ -448,8 +331,9 @@ public final class LayerStore {
       return completedFuture(List.of());
     }
     return fetchBlocks(key, blocks, priority)
-        .thenCompose(
-            body -> scope.compute(() -> decodeBlocks(key, blocks, body).filter(filter).toList()));
+        .thenCompose(body ->
+            scope.compute(
+                () -> LayerFormat.decodeBlocks(key, blocks, body).filter(filter).toList()));
   }
 
   private CompletableFuture<ByteString> fetchBlocks(
@@ -462,34 +346,7 @@ public final class LayerStore {
                 .readRange(
                     key,
                     blocks.getFirst().getOffset(),
-                    Math.toIntExact(sumLengths(blocks)),
+                    Math.toIntExact(LayerBlocks.sumLengths(blocks)),
                     priority));
-  }
-
-  private static List<LogRecord> decodeRange(
-      String key, List<BlockHandle> blocks, ByteString body, Range<Long> hashes) {
-    List<LogRecord> records =
-        decodeBlocks(key, blocks, body)
-            .filter(record -> hashes.contains(LogRecords.getHash(record)))
-            .toList();
-    return blocks.stream().allMatch(block -> block.getPageStartKey().isEmpty())
-        ? records
-        : CellPages.joinPages(Lists.transform(records, LogRecord::getChange)).stream()
-            .map(LogRecords::wrapChange)
-            .toList();
-  }
-
-  private static Stream<LogRecord> decodeBlocks(
-      String key, List<BlockHandle> blocks, ByteString body) {
-    return blocks.stream()
-        .flatMap(block -> {
-          int start = (int) (block.getOffset() - blocks.getFirst().getOffset());
-          ByteString stored = body.substring(start, start + block.getLength());
-          int frameOffset =
-              stored.startsWith(Frames.REFERENCE_MARKER) ? Frames.REFERENCE_MARKER.size() : 0;
-          return Frames.decode(key, stored.substring(frameOffset), RecordBlock.parser())
-              .getRecordsList()
-              .stream();
-        });
   }
 }
