@@ -48,8 +48,22 @@ features. A discard that ignores the receipt needed 38 seeds.
 - The benchmark charged those 11 s to the deploy, because orders of its last seconds were hit by the next step's kill. A step now waits for its orders.
 - The test of task spans failed intermittently, because the OpenTelemetry SDK's random `service.instance.id` replaced the node's id.
 
+## Independent check
+
+A model that had not written the code read it against the manual, and ran small applications on real processes and in the test kit.
+
+| Finding | Answer |
+| --- | --- |
+| A copy that preceded the first task charged a card again | [Fixed](bugs/wakeups/copy-before-first-task.md) |
+| An older version used up the attempts of a task with a newer argument | [Fixed](bugs/wakeups/task-newer-argument.md) |
+| The rollout gate passed a version whose tasks fail | Attempts are sampled like the responses of methods |
+| Each cell with a task that could not start was woken four times a second, and so stayed in memory | The shard's index suspends it. While tasks are paused none is resumed, and otherwise 2,048 a second per node, in turn |
+| An older handler ignores a newer field of a result, although the manual implied that it waits | The manual was corrected. Waiting would stall checkouts in every deploy that extends a callee's result, and the handler acts as it did before that deploy |
+| A restore with `--allow-external-effects` need not read an unselected callee's receipt, so a received call can get `restored` | The manual was corrected. That `Failure` means "possibly applied" |
+
+These held on real processes: a call to the caller itself; deleting the caller, the callee, or the cell in its handler, each with an equal replay; results with a null, a NaN or
+an unpaired surrogate, which fail with the cause; a rejection of 100,000 characters; and a stack overflow in a task or a callee.
+
 ## Limits that remain
 
-- A deploy's health check does not notice a version whose tasks fail.
 - A draining node starts no attempt, so its cells' tasks wait for the handoff.
-- While tasks are paused, each cell with a due task keeps being woken.

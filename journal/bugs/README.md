@@ -48,6 +48,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Messages for one receiver stopped all alarms and messages of their node](wakeups/blocked-messages.md)
 - [A minority of wrong clocks won the vote on the `Date`](wakeups/date-vote-minority.md)
 - [A repaired layer stayed damaged, and its alarms did not fire](wakeups/repaired-layer-alarms.md)
+- [A copy of a bucket repeated a payment](wakeups/copy-before-first-task.md)
+- [A task failed without running when its argument had a newer field](wakeups/task-newer-argument.md)
 
 ## Erasure and cleanup
 

@@ -10,7 +10,7 @@ public interface TaskContext {
    */
   String getIdempotencyKey();
 
-  /** Returns the number of this attempt, from 1. */
+  /** Returns the number of this attempt, from 1. A crash or a deploy can skip numbers. */
   int getAttemptNumber();
 
   /** Returns the id of the cell that has scheduled the task. */

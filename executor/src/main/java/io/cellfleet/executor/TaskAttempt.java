@@ -2,6 +2,7 @@ package io.cellfleet.executor;
 
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
+import io.cellfleet.api.InvalidArgumentException;
 import io.cellfleet.api.RejectionException;
 import io.cellfleet.api.TaskContext;
 import io.cellfleet.core.proto.CellError;
@@ -85,10 +86,14 @@ public record TaskAttempt(
 
   private ExecutionResult invokeImplementation(Implementation implementation, CellRequest request) {
     try (var _ = new ContextClassLoaderScope(application.getClassLoader(method.getTypeName()))) {
+      Object argument;
+      try {
+        argument = method.getArgument().decodeArgument(task.getArgument());
+      } catch (InvalidArgumentException unreadable) {
+        return Failure.INVALID_ARGUMENT.createResult(String.valueOf(unreadable.getMessage()));
+      }
       return encodeResult(
-          implementation.invokeTask(
-              method.getArgument().decodeArgument(task.getArgument()),
-              new Context(this, request.getTraceParent())));
+          implementation.invokeTask(argument, new Context(this, request.getTraceParent())));
     } catch (RejectionException rejection) {
       return new ExecutionResult.Rejected(TransactionRunner.encodeProblem(rejection));
     } catch (Throwable thrown) {
@@ -123,7 +128,10 @@ public record TaskAttempt(
       // The task has had its effect, so an oversized result is neither a rejection nor retried.
       case ExecutionResult.Failed(CellError error) when error.getKind() == ErrorKind.TOO_LARGE ->
           converted.setOutcome(Continuations.createFailure(error.getCode(), error.getDetail()));
-      case ExecutionResult.Failed(CellError error) -> converted.setError(error.getDetail());
+      case ExecutionResult.Failed(CellError error) ->
+          converted
+              .setError(error.getDetail())
+              .setUnreadableArgument(error.getKind() == ErrorKind.INVALID_ARGUMENT);
     }
     return converted.build();
   }

@@ -10,6 +10,7 @@ import io.cellfleet.api.CommandReply;
 import io.cellfleet.api.Handler;
 import io.cellfleet.api.Outcome;
 import io.cellfleet.api.RejectionException;
+import io.cellfleet.api.Replaces;
 import io.cellfleet.api.Task;
 import io.cellfleet.api.TaskContext;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +71,35 @@ class TasksTest {
 
     @Handler
     public void recordMail(Mail mail, Outcome<Receipt> outcome) {}
+  }
+
+  record SignedMail(String text, Optional<String> signature) {}
+
+  record SignedReceipt(String id, Optional<String> signature) {}
+
+  /** Adds a component to the argument and the result of the task of {@link Mailer}. */
+  @Cell("mailer")
+  @Replaces({"mailer.submitAndReject()", "mailer.submitWithoutHandler()"})
+  record SigningMailer(CellContext context) {
+    @Command
+    public CommandReply<Receipt> submitMail(Mail mail) {
+      var signed = new SignedMail(mail.text(), Optional.of("alice"));
+      return context.deferReply(
+          context.scheduleTask(SigningMailer::sendMail, signed), SigningMailer::recordMail, mail);
+    }
+
+    @Task(maxAttempts = 1, maxBackoffSeconds = 60)
+    public static SignedReceipt sendMail(SignedMail mail, TaskContext task) {
+      return new SignedReceipt(mail.text(), mail.signature());
+    }
+
+    @Handler
+    public CommandReply<Receipt> recordMail(Mail mail, Outcome<SignedReceipt> outcome) {
+      if (context.findConfig("broken").isPresent()) {
+        throw new IllegalStateException("The handler is broken");
+      }
+      return CommandReply.of(new Receipt(outcome.toString()));
+    }
   }
 
   record DatedReceipt(String id, Instant time) {}
@@ -196,6 +227,35 @@ class TasksTest {
     upgraded.advanceTime(Duration.ofMinutes(2));
 
     assertThat(cell.callMethod(Mailer::submitMail, MAIL)).isEqualTo(new Receipt("idtext"));
+  }
+
+  @Test
+  void keepsTaskThroughRollbackToVersionThatLacksComponentOfItsArgument() {
+    fleet.deployVersion(SigningMailer.class);
+    TestCell<SigningMailer> cell =
+        fleet.getCell(SigningMailer.class, "id").withIdempotencyKey("key");
+    cell.startCommand(SigningMailer::submitMail, MAIL);
+
+    fleet.deployVersion(Mailer.class);
+    fleet.advanceTime(Duration.ofMinutes(10));
+    fleet.deployVersion(SigningMailer.class);
+    fleet.advanceTime(Duration.ofMinutes(2));
+
+    assertThat(cell.callMethod(SigningMailer::submitMail, MAIL).id()).contains("Success", "alice");
+  }
+
+  @Test
+  void omitsNewerComponentOfResultForOlderHandler() {
+    fleet.deployVersion(SigningMailer.class);
+    fleet.setConfig("broken", "true");
+    TestCell<SigningMailer> cell =
+        fleet.getCell(SigningMailer.class, "id").withIdempotencyKey("key");
+    assertThatThrownBy(() -> cell.callMethod(SigningMailer::submitMail, MAIL))
+        .hasMessageContaining("The handler is broken");
+
+    fleet.deployVersion(Mailer.class);
+
+    assertThat(mailer.callMethod(Mailer::submitMail, MAIL)).isEqualTo(new Receipt("text"));
   }
 
   @Test

@@ -136,9 +136,10 @@ public final class CellSubsystem {
     failingWork = new FailingWorkCollector(failures, membership, cluster.peers);
 
     var continuations = new ContinuationRunner(scope, router, failures);
+    var taskGate =
+        new TaskGate(scope, storage.settings, bucketLocation, storage.lease::isFleetFinalized);
     var tasks =
-        new TaskDispatcher(
-            context, router, new TaskGate(scope, storage.settings, bucketLocation), failures);
+        new TaskDispatcher(context, router, taskGate, failures, activity.monitor.getMethods());
     var wakeupRunner =
         new WakeupRunner(
             context,
@@ -155,6 +156,7 @@ public final class CellSubsystem {
             clock,
             shards,
             wakeupRunner,
+            taskGate,
             config.tuning().messageLimits(),
             context.memoryPlan(),
             lifecycle::isReady,

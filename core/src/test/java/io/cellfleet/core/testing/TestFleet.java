@@ -8,6 +8,7 @@ import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.PeerRequest;
+import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.Heap;
@@ -20,6 +21,7 @@ import io.cellfleet.core.spi.Scheduler;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
+import io.cellfleet.core.spi.TaskExecutor;
 import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.storage.state.PageMisses;
 import java.time.Duration;
@@ -107,12 +109,26 @@ public final class TestFleet {
                                   Frames.parsePayload("request", request, PeerRequest.parser())),
                               timeout,
                               new PeerResult.Indeterminate("timeout"))),
-                  (request, state) ->
-                      process.compute(() ->
-                          PageMisses.runChecked(state, view -> cellMethod.apply(request, view))),
+                  createExecutor(taskExecutor),
                   environment.invariantViolations::add,
                   JvmMonitor.NONE,
                   (stateBytes, cancellation) -> heap.prepareForState(stateBytes, cancellation)));
+    }
+
+    private CellExecutor createExecutor(TaskExecutor tasks) {
+      return new CellExecutor() {
+        @Override
+        public CompletableFuture<ExecutionResult> execute(
+            CellRequest request, StateSnapshot state) {
+          return process.compute(
+              () -> PageMisses.runChecked(state, view -> cellMethod.apply(request, view)));
+        }
+
+        @Override
+        public TaskExecutor getTaskExecutor() {
+          return tasks;
+        }
+      };
     }
 
     public TestNode start() {
@@ -172,6 +188,9 @@ public final class TestFleet {
 
   /** The application version of the nodes that are created next. */
   public String appVersion = "v1";
+
+  /** Runs the tasks of the nodes that are created next. */
+  public TaskExecutor taskExecutor = TaskExecutor.NONE;
 
   private final List<TestNode> nodes = new ArrayList<>();
 

@@ -15,7 +15,9 @@ import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.FailingWork;
 import io.cellfleet.core.proto.StoredTask;
+import io.cellfleet.core.proto.TaskResult;
 import io.cellfleet.core.proto.TaskStep;
+import io.cellfleet.core.shard.activity.MethodStatistics;
 import io.cellfleet.core.spi.TaskExecutor;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
@@ -54,12 +56,18 @@ public final class TaskDispatcher {
   /** Bounds the work of one wakeup for a cell whose due tasks cannot start. */
   private static final int MAX_EXAMINED_TASKS = 2_048;
 
+  private static final TaskResult METHOD_UNAVAILABLE =
+      TaskResult.newBuilder()
+          .setError("method_unavailable: This application version does not have the task")
+          .build();
+
   private final TaskScope scope;
   private final Lifecycle lifecycle;
   private final TaskExecutor executor;
   private final Router router;
   private final TaskGate gate;
   private final FailingWorkTable failures;
+  private final MethodStatistics statistics;
   private final Counters counters;
 
   /**
@@ -74,7 +82,11 @@ public final class TaskDispatcher {
   private long logNanos;
 
   public TaskDispatcher(
-      IncarnationContext context, Router router, TaskGate gate, FailingWorkTable failures) {
+      IncarnationContext context,
+      Router router,
+      TaskGate gate,
+      FailingWorkTable failures,
+      MethodStatistics statistics) {
     this.scope = context.scope();
     this.lifecycle = context.lifecycle();
     this.executor = context.environment().executor().getTaskExecutor();
@@ -82,6 +94,7 @@ public final class TaskDispatcher {
     this.router = router;
     this.gate = gate;
     this.failures = failures;
+    this.statistics = statistics;
   }
 
   public void startTimers() {
@@ -153,8 +166,8 @@ public final class TaskDispatcher {
       return Optional.empty();
     }
     if (!executor.hasTask(type, task.getMethod())) {
-      recordFailure(
-          workId, task, "method_unavailable: This application version does not have the task");
+      recordFailure(workId, task, METHOD_UNAVAILABLE.getError());
+      statistics.recordTaskResult(workId.cell(), task.getMethod(), METHOD_UNAVAILABLE, 0);
       return Optional.empty();
     }
     if (!gate.checkOpen()) {
@@ -192,9 +205,12 @@ public final class TaskDispatcher {
       return completedFuture(null);
     }
     counters.increment(Counters.Event.TASK_ATTEMPTS);
+    long startNanos = scope.readNanos();
     return scope
         .bind(() -> permit.runAttempt(workId.cell().id(), task, timeout))
         .thenCompose(result -> {
+          statistics.recordTaskResult(
+              workId.cell(), task.getMethod(), result, scope.readNanos() - startNanos);
           if (result.hasError()) {
             counters.increment(Counters.Event.TASK_ERRORS);
             recordFailure(workId, task, result.getError());

@@ -9,14 +9,16 @@ import io.cellfleet.core.storage.settings.SettingsStore;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides whether this fleet may start tasks, so that a copy of a bucket does not repeat the
  * external effects of the original.
  *
  * <p>Invariant: no task starts unless the settings have been read, do not pause tasks, and name
- * this node's bucket. The first task records the bucket, so a later copy under another name or
- * prefix is recognized, whichever tool has made it. The node's event loop owns each instance.
+ * this node's bucket. A finalized fleet records its bucket even if it has no task yet, because an
+ * alarm or message in a copy may schedule the first one. A copy under another name or prefix is
+ * thus recognized, whichever tool has made it. The node's event loop owns each instance.
  */
 public final class TaskGate {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
@@ -28,10 +30,21 @@ public final class TaskGate {
   private long refreshNanos;
 
   /** {@code bucketLocation} is empty for a store whose bucket has no name. */
-  public TaskGate(TaskScope scope, SettingsPoller settings, String bucketLocation) {
+  public TaskGate(
+      TaskScope scope,
+      SettingsPoller settings,
+      String bucketLocation,
+      BooleanSupplier fleetFinalized) {
     this.scope = scope;
     this.settings = settings;
     this.bucketLocation = bucketLocation;
+    settings.addListener(current -> {
+      if (current.getTaskBucket().isEmpty()
+          && !bucketLocation.isEmpty()
+          && fleetFinalized.getAsBoolean()) {
+        scope.spawn(recordBucket());
+      }
+    });
   }
 
   /** Returns whether a task may start. If not, the settings are soon read again. */
@@ -44,10 +57,7 @@ public final class TaskGate {
     }
     if (current != null && refresh.isDone() && scope.hasElapsed(refreshNanos, REFRESH_INTERVAL)) {
       refreshNanos = scope.readNanos();
-      refresh =
-          current.getTaskBucket().isEmpty() && !current.getTasksPaused()
-              ? recordBucket()
-              : settings.pollSettings();
+      refresh = settings.pollSettings();
       scope.spawn(refresh);
     }
     return false;

@@ -69,8 +69,11 @@ final class WakeupRound {
   /** The sequence numbers of the continuations that have failed in this round. */
   private final Set<Long> failedContinuations = new HashSet<>();
 
-  /** Whether the latest wakeup has left a due task or a ready continuation that could not start. */
+  /** Whether the latest wakeup has left a ready continuation that could not start. */
   private boolean postponedWork;
+
+  /** Whether the latest wakeup has left a due task that could not start. */
+  private boolean blockedTask;
 
   /** Whether one command may release all of a receiver's receipts, which 60a4fa4 cannot do. */
   private boolean combinesReleases;
@@ -150,6 +153,7 @@ final class WakeupRound {
   void recordRead(CellState state, long dateSeconds, boolean finalized) {
     truncated = false;
     postponedWork = false;
+    blockedTask = false;
     combinesReleases = finalized;
     readVersion = state.version();
     Alarm firstFuture = Alarm.newBuilder().setDateSeconds(dateSeconds + 1).build();
@@ -170,6 +174,14 @@ final class WakeupRound {
 
   boolean hasPostponedWork() {
     return postponedWork;
+  }
+
+  void recordBlockedTask() {
+    blockedTask = true;
+  }
+
+  boolean hasBlockedTask() {
+    return blockedTask;
   }
 
   void recordFailedContinuation(long sequence) {

@@ -177,7 +177,7 @@ public final class WakeupRunner {
             tasks.startDueTasks(cell, state, dateSeconds),
             (responses, allStarted) -> {
               if (!allStarted) {
-                round.recordPostponedWork();
+                round.recordBlockedTask();
               }
               return listErrors(responses);
             });

@@ -53,6 +53,9 @@ public final class WakeupScheduler {
   /** The delay before a cell's due tasks and continuations try again to start. */
   private static final Duration POSTPONEMENT = Duration.ofMillis(250);
 
+  /** How many cells with blocked tasks are woken per {@code POSTPONEMENT}. */
+  private static final int MAX_RESUMED_CELLS = 512;
+
   private static final int MAX_EXAMINED_CELLS_PER_CHECK = 8_192;
   private static final long MAX_BACKOFF_TABLE_BYTES = 8 << 20;
   private static final Duration MIN_BACKOFF = Duration.ofMillis(125);
@@ -77,6 +80,7 @@ public final class WakeupScheduler {
   private final StoreClock clock;
   private final OwnedShards shards;
   private final WakeupRunner runner;
+  private final TaskGate taskGate;
 
   /** Separate, so that messages that wait for their receivers delay no alarm. */
   private final CommandBudget alarmBudget;
@@ -109,6 +113,7 @@ public final class WakeupScheduler {
       StoreClock clock,
       OwnedShards shards,
       WakeupRunner runner,
+      TaskGate taskGate,
       MessageLimits limits,
       MemoryPlan memoryPlan,
       BooleanSupplier enabled,
@@ -117,6 +122,7 @@ public final class WakeupScheduler {
     this.clock = clock;
     this.shards = shards;
     this.runner = runner;
+    this.taskGate = taskGate;
     this.alarmBudget = CommandBudget.create(memoryPlan, "alarms", limits.wakeupBytes());
     this.messageBudget = CommandBudget.create(memoryPlan, "messages", limits.wakeupBytes());
     this.enabled = enabled;
@@ -126,6 +132,19 @@ public final class WakeupScheduler {
 
   public void startTimers() {
     scope.repeat(CHECK_INTERVAL, this::startDueWakeups);
+    scope.repeat(POSTPONEMENT, this::resumeSuspendedCells);
+  }
+
+  /** While tasks are paused, no cell is woken for them. */
+  private void resumeSuspendedCells() {
+    List<WakeupIndex> indexes =
+        shards.listShards().stream()
+            .map(shard -> shard.getCache().getWakeups())
+            .filter(WakeupIndex::hasSuspendedCells)
+            .toList();
+    if (!indexes.isEmpty() && taskGate.checkOpen()) {
+      indexes.forEach(index -> index.resumeCells(Math.ceilDiv(MAX_RESUMED_CELLS, indexes.size())));
+    }
   }
 
   /**
@@ -292,11 +311,23 @@ public final class WakeupScheduler {
     if (round.hasPostponedWork()) {
       return addBackoff(cell, new Backoff(round, 0, scope.readNanos() + POSTPONEMENT.toNanos()));
     }
+    if (round.hasBlockedTask()) {
+      suspendTasks(cell);
+    }
     activeCells.remove(cell);
     if (requestedCells.remove(cell)) {
       requestWakeup(cell);
     }
     return completedFuture(null);
+  }
+
+  /** A cell that has been evicted since its wakeup stays due, and is suspended by the next one. */
+  private void suspendTasks(CellId cell) {
+    Shard shard = shards.findShard(cell.hash());
+    ResidentCell resident = shard == null ? null : shard.getCache().findCell(cell);
+    if (shard != null && resident != null) {
+      shard.getCache().getWakeups().suspendTasks(resident);
+    }
   }
 
   private CompletableFuture<List<CellError>> wakeCell(CellId cell, WakeupRound round) {

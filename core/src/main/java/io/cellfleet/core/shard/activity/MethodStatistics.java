@@ -6,6 +6,8 @@ import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.MethodSample;
 import io.cellfleet.core.proto.MethodSamples;
+import io.cellfleet.core.proto.TaskResult;
+import io.cellfleet.core.storage.state.CellId;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -62,9 +64,9 @@ public final class MethodStatistics {
     /** For each slot, the latest outcome other than an invalid argument or an overload. */
     final @Nullable Outcome[] executedOutcomes = new Outcome[SLOT_COUNT];
 
-    MethodRecord(CellRequest request) {
-      type = request.getType();
-      method = request.getMethod();
+    MethodRecord(String type, String method) {
+      this.type = type;
+      this.method = method;
     }
   }
 
@@ -93,11 +95,35 @@ public final class MethodStatistics {
         || request.hasDiscardedSequence()) {
       return;
     }
+    recordOutcome(
+        request.getType(), request.getMethod(), cellHash, outcome, fromClient, durationNanos);
+  }
+
+  /** Counts an attempt of the task {@code method} like a response of that method. */
+  public void recordTaskResult(CellId cell, String method, TaskResult result, long durationNanos) {
+    Outcome outcome =
+        switch (result.getOutcome().getKindCase()) {
+          case RESULT -> Outcome.SUCCESS;
+          case PROBLEM, REJECTION -> Outcome.REJECTION;
+          case FAILURE, KIND_NOT_SET ->
+              result.getUnreadableArgument() ? Outcome.INVALID_ARGUMENT : Outcome.FAILURE;
+        };
+    recordOutcome(
+        cell.type(), method, cell.hash(), outcome, /* fromClient= */ false, durationNanos);
+  }
+
+  private void recordOutcome(
+      String type,
+      String method,
+      long cellHash,
+      Outcome outcome,
+      boolean fromClient,
+      long durationNanos) {
     long nowNanos = nanoClock.getAsLong();
     if (methodCount == 0) {
       firstResponseNanos = nowNanos;
     }
-    MethodRecord record = findOrCreateRecord(request);
+    MethodRecord record = findOrCreateRecord(type, method);
     if (record != null) {
       record.countsByOutcome[outcome.ordinal()]++;
       record.servedClient |= outcome == Outcome.SUCCESS && fromClient;
@@ -225,12 +251,11 @@ public final class MethodStatistics {
     };
   }
 
-  private @Nullable MethodRecord findOrCreateRecord(CellRequest request) {
-    MethodRecord record =
-        recordsByType.getOrDefault(request.getType(), Map.of()).get(request.getMethod());
+  private @Nullable MethodRecord findOrCreateRecord(String type, String method) {
+    MethodRecord record = recordsByType.getOrDefault(type, Map.of()).get(method);
     if (record == null && methodCount < MAX_METHOD_COUNT) {
       methodCount++;
-      record = new MethodRecord(request);
+      record = new MethodRecord(type, method);
       recordsByType
           .computeIfAbsent(record.type, _ -> new LinkedHashMap<>())
           .put(record.method, record);

@@ -178,9 +178,10 @@ public final class CellCache {
     for (var iterator = cells.values().iterator(); iterator.hasNext(); ) {
       ResidentCell cell = iterator.next();
       if (cell.getAppliedState().replies().getEncodedBytes() > 0) {
-        updateCell(
-            cell,
-            () -> cell.replaceCommittedState(state -> state.expireReplies(horizonDateSeconds)));
+        // Unlike updateCell, this leaves the wakeup of a suspended cell as it is.
+        countCell(cell, -1);
+        cell.replaceCommittedState(state -> state.expireReplies(horizonDateSeconds));
+        countCell(cell, 1);
         CellState remaining = cell.getAppliedState();
         if (remaining.version() == 0 && remaining.replies().getEncodedBytes() == 0) {
           iterator.remove();

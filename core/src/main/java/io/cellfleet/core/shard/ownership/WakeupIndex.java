@@ -7,11 +7,14 @@ import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.PendingWork;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: such a cell has an entry no later than its wakeup. Or else a block handle of the
  * shard's layers has one, and its hash is unindexed or becomes so by then ({@link RescanDates}). An
- * entry that is too early only costs a load.
+ * entry that is too early only costs a load. The entry of a <i>suspended</i> cell ignores its
+ * tasks.
  */
 public final class WakeupIndex {
   private static final int ENTRY_BYTES = 200;
@@ -64,6 +68,9 @@ public final class WakeupIndex {
       new TreeSet<>(Comparator.comparingLong(Wakeup::dateSeconds).thenComparing(Wakeup::cell));
   private final RangeSet<Long> unindexedHashes;
 
+  /** The cells with a due task that could not start, in the order in which they are resumed. */
+  private final SequencedSet<CellId> suspendedCells = new LinkedHashSet<>();
+
   /** One for outboxes and one for alarms, so that a backlog of either does not stop the other. */
   private final List<Cursor> cursors =
       List.of(
@@ -90,6 +97,7 @@ public final class WakeupIndex {
   void clearEntries(RangeSet<Long> newUnindexedHashes) {
     wakeupsByCell.clear();
     wakeups.clear();
+    suspendedCells.clear();
     heapBytes = 0;
     unindexedHashes.addAll(newUnindexedHashes);
   }
@@ -148,6 +156,28 @@ public final class WakeupIndex {
 
   public void setWakeup(ResidentCell cell) {
     setWakeup(cell.getId(), cell.getAppliedState().wakeupDateSeconds());
+  }
+
+  /** Stops the wakeups for the tasks of {@code cell}, until it changes or is resumed. */
+  public void suspendTasks(ResidentCell cell) {
+    setWakeup(
+        cell.getId(), PendingWork.computeWakeupDateWithoutTasks(cell.getAppliedState().data()));
+    if (suspendedCells.add(cell.getId())) {
+      heapBytes += measureEntry(cell.getId());
+    }
+  }
+
+  public boolean hasSuspendedCells() {
+    return !suspendedCells.isEmpty();
+  }
+
+  /** Makes the first {@code maxCount} suspended cells due. */
+  public void resumeCells(int maxCount) {
+    for (int count = 0; count < maxCount && hasSuspendedCells(); count++) {
+      CellId cell = suspendedCells.removeFirst();
+      heapBytes -= measureEntry(cell);
+      setWakeup(cell, CellState.IMMEDIATE_WAKEUP);
+    }
   }
 
   void setWakeup(CellId cell, long dateSeconds) {

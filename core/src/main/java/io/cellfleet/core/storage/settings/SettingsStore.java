@@ -61,17 +61,22 @@ public record SettingsStore(TaskScope scope, Bucket bucket) {
         .thenCompose(found -> {
           FleetSettings.Builder settings = getValue(found).toBuilder();
           update.accept(settings);
-          return bucket.compareAndSet(
-              KEY,
-              found.map(Versioned::etag).orElse(null),
-              settings.setWriteId(scope.getRandom().nextLong()).build(),
-              FleetSettings.parser(),
-              Priority.OWNERSHIP);
-        })
-        .thenCompose(result ->
-            result instanceof CasResult.Applied<FleetSettings>
-                ? completedFuture(result.current().value())
-                : updateSettings(update));
+          // Nodes that start together make the same update, and only one needs to write it.
+          if (found.isPresent() && settings.build().equals(getValue(found))) {
+            return completedFuture(getValue(found));
+          }
+          return bucket
+              .compareAndSet(
+                  KEY,
+                  found.map(Versioned::etag).orElse(null),
+                  settings.setWriteId(scope.getRandom().nextLong()).build(),
+                  FleetSettings.parser(),
+                  Priority.OWNERSHIP)
+              .thenCompose(result ->
+                  result instanceof CasResult.Applied<FleetSettings>
+                      ? completedFuture(result.current().value())
+                      : updateSettings(update));
+        });
   }
 
   private CompletableFuture<Optional<Versioned<FleetSettings>>> findSettings() {

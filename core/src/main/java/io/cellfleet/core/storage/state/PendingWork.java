@@ -34,14 +34,18 @@ public final class PendingWork {
 
   /** Returns the {@link CellState#wakeupDateSeconds} of a cell with {@code data}. */
   static long computeWakeupDate(Table data) {
-    if (Outbox.countBytes(data) > 0 || Continuations.hasReady(data)) {
-      return CellState.IMMEDIATE_WAKEUP;
-    }
-    long alarmSeconds = Alarms.getEarliestDateSeconds(data);
+    long otherSeconds = computeWakeupDateWithoutTasks(data);
     long taskSeconds = Tasks.findNextDateSeconds(data, 0);
-    return taskSeconds == Long.MAX_VALUE || (alarmSeconds > 0 && alarmSeconds < taskSeconds)
-        ? alarmSeconds
+    return taskSeconds == Long.MAX_VALUE || (otherSeconds > 0 && otherSeconds < taskSeconds)
+        ? otherSeconds
         : taskSeconds;
+  }
+
+  /** Returns when an alarm, message or continuation of {@code data} is next due, or 0. */
+  public static long computeWakeupDateWithoutTasks(Table data) {
+    return Outbox.countBytes(data) > 0 || Continuations.hasReady(data)
+        ? CellState.IMMEDIATE_WAKEUP
+        : Alarms.getEarliestDateSeconds(data);
   }
 
   /** Returns whether {@code data} still has to deliver, run or complete {@code sequence}. */

@@ -1,5 +1,6 @@
 package io.cellfleet.core.storage.state;
 
+import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellRequest;
@@ -93,9 +94,15 @@ public final class Tasks {
     if (step.getResult().hasOutcome()) {
       finishTask(transaction, task, step.getResult().getOutcome());
     } else if (task.getClaimId() == step.getClaimId()) {
-      recordError(transaction, task, step.getResult().getError(), estimateDateSeconds(request));
+      StoredTask failed = step.getResult().getUnreadableArgument() ? addAttempt(task) : task;
+      recordError(transaction, failed, step.getResult().getError(), estimateDateSeconds(request));
     }
     return ByteString.EMPTY;
+  }
+
+  /** Raises the limit instead of lowering {@code attempt_number}, which must not be reused. */
+  private static StoredTask addAttempt(StoredTask task) {
+    return task.toBuilder().setMaxAttempts(IntMath.saturatedAdd(task.getMaxAttempts(), 1)).build();
   }
 
   /**

@@ -12,9 +12,10 @@ class TaskGateTest {
   private final TestEnvironment environment = new TestEnvironment(1);
   private final SettingsStore store =
       new SettingsStore(environment.scope, environment.createBucket());
+  private boolean finalized = true;
 
   @Test
-  void opensOnlyForBucketOfFirstTaskUntilCopyIsResumed() {
+  void opensOnlyForRecordedBucketUntilCopyIsResumed() {
     assertThat(isOpenAfterRefresh(createGate("s3://shop/live"))).isTrue();
 
     TaskGate copy = createGate("s3://shop/staging");
@@ -28,16 +29,36 @@ class TaskGateTest {
 
   @Test
   void staysClosedUntilSettingsAreRead() {
-    assertThat(
-            new TaskGate(environment.scope, new SettingsPoller(environment.scope, store), "")
-                .checkOpen())
-        .isFalse();
+    var poller = new SettingsPoller(environment.scope, store);
+
+    assertThat(new TaskGate(environment.scope, poller, "", () -> true).checkOpen()).isFalse();
+  }
+
+  @Test
+  void staysClosedInCopyThatPrecedesFirstTaskOfOriginal() {
+    createGate("s3://shop/live");
+    environment.loop.runFor(Duration.ofSeconds(1));
+
+    assertThat(isOpenAfterRefresh(createGate("s3://shop/staging"))).isFalse();
+  }
+
+  @Test
+  void recordsBucketOnlyAfterFinalization() {
+    finalized = false;
+    TaskGate gate = createGate("s3://shop/live");
+    assertThat(isOpenAfterRefresh(gate)).isFalse();
+    assertThat(environment.loop.awaitResult(store.readSettings()).getTaskBucket()).isEmpty();
+
+    finalized = true;
+
+    assertThat(isOpenAfterRefresh(gate)).isTrue();
   }
 
   private TaskGate createGate(String bucketLocation) {
     var poller = new SettingsPoller(environment.scope, store);
+    var gate = new TaskGate(environment.scope, poller, bucketLocation, () -> finalized);
     environment.loop.awaitResult(poller.pollSettings());
-    return new TaskGate(environment.scope, poller, bucketLocation);
+    return gate;
   }
 
   private boolean isOpenAfterRefresh(TaskGate gate) {
