@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * While history is on, copies this incarnation's changes into chunks, one epoch at a time, and
- * publishes that progress with the lease's renewals. No commit waits for it.
+ * publishes that progress in the lease. No commit waits for it.
  *
  * <p>Invariant: every change that is in no chunk, future ones included, has an epoch above the
  * lease's watermark, and a sequence above the lease's base sequence, so a recovery retains it.
@@ -109,6 +109,10 @@ public final class RecordArchiver {
 
   /** Returns {@code record} with the current epoch, and retains it for a chunk. */
   LogRecord addRecord(LogRecord.Builder record) {
+    if (archive != null) {
+      // The tick does not run during a slow write of a chunk, or a pause of the process.
+      clock.advanceTo(storage.bucket.getEarliestSeconds());
+    }
     LogRecord stamped = record.setEpoch(clock.getEpoch()).build();
     appendedSequence = stamped.getSequence();
     if (archive != null && !stamped.hasTransfer()) {
@@ -204,7 +208,9 @@ public final class RecordArchiver {
           records.forEach(_ -> ticking.unarchivedRecords.remove());
           ticking.progress = progress.toBuilder().setWatermark(watermark).build();
           if (ticking.equals(archive)) {
-            var _ = storage.lease.updateLease(draft -> draft.setArchive(ticking.progress));
+            // The feed waits for the slowest node, so a periodic renewal would add a whole
+            // interval.
+            var _ = storage.lease.updateLeaseNow(draft -> draft.setArchive(ticking.progress));
           }
         });
   }

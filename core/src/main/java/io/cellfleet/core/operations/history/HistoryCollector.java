@@ -19,11 +19,13 @@ import java.util.function.Supplier;
  * Deletes the objects that precede the oldest snapshot, and those of ended histories. No recovery
  * reads anything under {@code history/}, so no mistake here can lose a cell.
  */
-record HistoryCollector(TaskScope scope, Bucket bucket) {
+record HistoryCollector(TaskScope scope, Bucket bucket, int nodeCount) {
   private static final int KEYS_PER_LISTING = 500;
 
-  /** With {@code KEYS_PER_LISTING}, this limits the deletions to about 250 a second. */
-  private static final Duration LISTING_DELAY = Duration.ofSeconds(2);
+  private static final int MIN_KEYS_PER_SECOND = 250;
+
+  /** A busy node writes at least one chunk a second, and the deletions must be faster than that. */
+  private static final int KEYS_PER_NODE_SECOND = 4;
 
   /** A node that joins can write a chunk just below the watermark that it read before. */
   private static final long EPOCH_MARGIN = 60;
@@ -58,15 +60,22 @@ record HistoryCollector(TaskScope scope, Bucket bucket) {
             return completedFuture(null);
           }
           SnapshotInfo oldest = head.getSnapshots(0);
-          return deleteKeysBelow(
-                  keys.getChunkPrefix(),
-                  keys.getChunkBound(Math.max(0, oldest.getStartEpoch() - EPOCH_MARGIN)))
+          // A snapshot's records hold cell data that is due now, and the chunks can take hours.
+          return deleteKeysBelow(keys.getSnapshotPrefix(), keys.getSnapshotBound(oldest))
               .thenCompose(_ ->
                   deleteKeysBelow(
-                      keys.getManifestPrefix(), keys.getManifestKey(oldest.getStartManifest() + 1)))
-              .thenCompose(
-                  _ -> deleteKeysBelow(keys.getSnapshotPrefix(), keys.getSnapshotBound(oldest)));
+                      keys.getChunkPrefix(),
+                      keys.getChunkBound(Math.max(0, oldest.getStartEpoch() - EPOCH_MARGIN))))
+              .thenCompose(_ ->
+                  deleteKeysBelow(
+                      keys.getManifestPrefix(),
+                      keys.getManifestKey(oldest.getStartManifest() + 1)));
         });
+  }
+
+  private Duration computeListingDelay() {
+    return Duration.ofSeconds(KEYS_PER_LISTING)
+        .dividedBy(Math.max(MIN_KEYS_PER_SECOND, KEYS_PER_NODE_SECOND * nodeCount));
   }
 
   private CompletableFuture<Void> deleteKeysBelow(String prefix, String bound) {
@@ -90,7 +99,7 @@ record HistoryCollector(TaskScope scope, Bucket bucket) {
                     expired.size() < KEYS_PER_LISTING
                         ? completedFuture(null)
                         : scope
-                            .sleep(LISTING_DELAY)
+                            .sleep(computeListingDelay())
                             .thenCompose(_ -> deleteFirstKeys(prefix, readFilter))));
   }
 }

@@ -2,6 +2,7 @@ package io.cellfleet.core.operations.history;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.lifecycle.IncarnationContext;
 import io.cellfleet.core.base.lifecycle.Lifecycle;
@@ -22,8 +23,16 @@ import org.slf4j.LoggerFactory;
 /** The part of the history that one node does for the fleet: the head, snapshots and expiry. */
 public final class HistorySubsystem {
   private static final Logger logger = LoggerFactory.getLogger(HistorySubsystem.class);
-  private static final Duration ROUND_INTERVAL = Duration.ofMillis(700);
+
+  /** A round reads every lease, so the interval between rounds grows in a large fleet. */
+  private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(250);
+
+  private static final Duration MAX_ROUND_INTERVAL = Duration.ofMillis(700);
   private static final Duration COLLECTION_INTERVAL = Duration.ofMinutes(1);
+
+  /** Applies while the settings have no retention, not even zero. */
+  private static final Duration ORPHAN_COLLECTION_INTERVAL = Duration.ofMinutes(4);
+
   private static final long ELECTION_KEY = HistoryKeys.PREFIX.hashCode();
 
   private final TaskScope scope;
@@ -46,6 +55,7 @@ public final class HistorySubsystem {
       IncarnationContext context, StorageSubsystem storage, ClusterSubsystem cluster) {
     var subsystem = new HistorySubsystem(context, storage, cluster);
     storage.settings.addListener(subsystem::startIfUsed);
+    context.lifecycle().runAfterJoin(subsystem::scheduleOrphanCollection);
     context.registry().addGauge("history_lag_seconds", subsystem::getLagSeconds);
   }
 
@@ -63,17 +73,27 @@ public final class HistorySubsystem {
         .filter(current -> HistorySettings.getHistoryId(current) != 0 && isElected());
   }
 
-  /** A fleet that has never had history gets no timers. */
+  /** Deleting the settings ends a history, and leaves no other sign that its objects exist. */
+  private void scheduleOrphanCollection() {
+    scope.schedule(
+        ORPHAN_COLLECTION_INTERVAL,
+        () -> {
+          if (!started) {
+            scope.spawn(deleteExpiredObjects().thenRun(this::scheduleOrphanCollection));
+          }
+        });
+  }
+
+  /** A fleet that has never had history gets neither of these timers. */
   private void startIfUsed(FleetSettings settings) {
     if (started || !settings.hasHistoryRetentionSeconds() || !lifecycle.isJoined()) {
       return;
     }
     started = true;
     scope.repeatSequentially(
-        ROUND_INTERVAL,
+        () -> Comparators.min(membership.scaleInterval(MIN_ROUND_INTERVAL), MAX_ROUND_INTERVAL),
         () -> findSettingsIfWriter().map(writer::runRound).orElseGet(() -> completedFuture(null)));
-    scope.repeatSequentially(
-        COLLECTION_INTERVAL, () -> isElected() ? deleteExpiredObjects() : completedFuture(null));
+    scope.repeatSequentially(COLLECTION_INTERVAL, this::deleteExpiredObjects);
   }
 
   /** Peers do not count a draining node, so it steps aside unless no other node is left. */
@@ -84,8 +104,12 @@ public final class HistorySubsystem {
   }
 
   private CompletableFuture<Void> deleteExpiredObjects() {
+    if (!isElected()) {
+      return completedFuture(null);
+    }
+    int nodeCount = 1 + membership.listMembers(Member::isAcceptingShards).size();
     return CorruptObjectException.handleWith(
-        new HistoryCollector(scope, storage.bucket).deleteExpiredObjects(),
+        new HistoryCollector(scope, storage.bucket, nodeCount).deleteExpiredObjects(),
         corruption -> logger.error("Cannot delete expired history: {}", corruption.getMessage()));
   }
 }

@@ -3,6 +3,7 @@ package io.cellfleet.core.operations.history;
 import static io.cellfleet.core.testing.TestFleet.buildWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.INSTANT;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
@@ -121,6 +122,24 @@ class ChangeFeedTest {
   }
 
   @Test
+  void datesChangeByItsTimeWhileChunkIsDelayed() {
+    TestNode node = startWithHistory(Duration.ofHours(6));
+    delayCreates(node, "/chunks/", Duration.ofSeconds(30));
+    writeCell(node, "cell", 1);
+    fleet.runSeconds(20);
+    Instant writeTime = Instant.ofEpochSecond(environment.store.getDateSeconds());
+
+    writeCell(node, "cell", 1);
+    fleet.runSeconds(120);
+
+    assertThat(readChanges())
+        .hasSize(2)
+        .last()
+        .extracting(FeedChange::time, INSTANT)
+        .isBetween(writeTime.minusSeconds(2), writeTime.plusSeconds(2));
+  }
+
+  @Test
   void releasesNoChangeThatCrashKeepsOutOfLog() {
     TestNode node = startWithHistory(Duration.ofHours(6));
     writeCell(node, "cell", 1);
@@ -206,6 +225,39 @@ class ChangeFeedTest {
     setRetention(Duration.ZERO);
     fleet.runSeconds(120);
     assertThat(listKeys(HistoryKeys.PREFIX)).containsExactly("history/notes.txt");
+  }
+
+  @Test
+  void deletesHistoryWhoseSettingsWereDeletedBeforeRestart() {
+    TestNode node = startWithHistory(Duration.ofHours(6));
+    writeCell(node, "cell", 1);
+    node.stop();
+    assertThat(listKeys("/chunks/")).isNotEmpty();
+    environment.store.objects.remove(SettingsStore.KEY);
+
+    fleet.startNode("b");
+    fleet.runSeconds(300);
+
+    assertThat(listKeys(HistoryKeys.PREFIX)).isEmpty();
+  }
+
+  @Test
+  void deletesExpiredSnapshotBeforeBacklogOfChunks() {
+    TestNode node = startWithHistory(Duration.ofMinutes(2));
+    List<String> snapshotKeys = listKeys("/snapshots/");
+    assertThat(snapshotKeys).isNotEmpty();
+    node.stop();
+    fleet.runSeconds(600);
+    String chunkKey = snapshotKeys.getFirst().replaceFirst("snapshots/.*", "chunks/000000000001");
+    for (int index = 0; index < 50_000; index++) {
+      environment.store.putObject(chunkKey + index, ByteString.EMPTY);
+    }
+
+    fleet.startNode("b");
+    fleet.runSeconds(100);
+
+    assertThat(listKeys(chunkKey)).isNotEmpty();
+    assertThat(listKeys("/snapshots/")).doesNotContainAnyElementsOf(snapshotKeys);
   }
 
   @Test
