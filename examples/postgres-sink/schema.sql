@@ -8,7 +8,9 @@ CREATE TABLE IF NOT EXISTS cell_entries (
   state text COLLATE "C",
   key text COLLATE "C",
   value jsonb NOT NULL,
-  PRIMARY KEY (type, id, state, key)
+  -- The SHA-256 of key, which may exceed the 2,700 bytes of an index row.
+  key_hash bytea,
+  PRIMARY KEY (type, id, state, key_hash)
 );
 
 -- The only row. cell_entries has every change from before complete_time.

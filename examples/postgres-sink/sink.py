@@ -18,11 +18,16 @@ import urllib.parse
 import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
+from queue import Empty, Queue
+from threading import Thread
 
 import psycopg
 
 RETRYABLE_STATUSES = {429, 502, 503, 504}
 REQUEST_TIMEOUT_SECONDS = 40
+RETRY_DELAY_SECONDS = 0.5
+# Exceeds the wait of one second, after which a node answers even without a change.
+HEDGE_DELAY_SECONDS = 1.5
 # Matches each escape sequence of JSON, so that an escaped backslash before "u0000" is not misread.
 JSON_ESCAPE = re.compile(r"\\(?:u0000|.)")
 
@@ -43,40 +48,62 @@ APPLY_WRITES = """
 MERGE INTO cell_entries AS stored
 USING (
   SELECT DISTINCT ON (type, id, state, key)
-    type, id, entry->>'state' AS state, coalesce(entry->>'key', '') AS key, entry->'value' AS value
+    type, id, entry->>'state' AS state, coalesce(entry->>'key', '') AS key, entry->'value' AS value,
+    sha256(convert_to(coalesce(entry->>'key', ''), 'UTF8')) AS key_hash
   FROM (
     SELECT *, max(position) FILTER (WHERE reset) OVER (PARTITION BY type, id) AS last_reset FROM page_changes
   ) AS changes, jsonb_array_elements(entries) AS entry
   WHERE position >= coalesce(last_reset, 0)
   ORDER BY type, id, state, key, position DESC
 ) AS written
-ON (stored.type, stored.id, stored.state, stored.key) = (written.type, written.id, written.state, written.key)
+ON (stored.type, stored.id, stored.state, stored.key_hash)
+  = (written.type, written.id, written.state, written.key_hash)
 WHEN MATCHED AND written.value = 'null' THEN DELETE
 WHEN MATCHED THEN UPDATE SET value = written.value
 WHEN NOT MATCHED AND written.value <> 'null' THEN
-  INSERT VALUES (written.type, written.id, written.state, written.key, written.value)
+  INSERT VALUES (written.type, written.id, written.state, written.key, written.value, written.key_hash)
 """
 
 
-def fetch_page(node_urls: Iterator[str], cursor: str | None) -> str:
-    """Returns the JSON of the page after cursor. Tries the next node while an error is temporary."""
-    query = urllib.parse.urlencode({"cursor": cursor} if cursor else {"start": "snapshot"})
+def request_page(node_url: str, query: str, responses: Queue[tuple[str, int, str]]) -> None:
+    """Adds node_url, the status and the body to responses. The status is 503 if there is no response."""
     token = os.environ.get("CELLFLEET_API_TOKEN", "").strip()
     headers = {"Authorization": f"Bearer {token}"} if token else {}
-    while True:
-        node_url = next(node_urls)
+    try:
         request = urllib.request.Request(f"{node_url.rstrip('/')}/v1/changes?{query}", headers=headers)
         try:
-            with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_SECONDS) as response:
-                body: bytes = response.read()
-                return body.decode()
+            response = urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_SECONDS)
         except urllib.error.HTTPError as error:
-            if error.code not in RETRYABLE_STATUSES:
-                sys.exit(f"{node_url} answered {error.code}: {error.read().decode(errors='replace')}")
-            print(f"{node_url} answered {error.code}; retrying", file=sys.stderr)
-        except (OSError, http.client.HTTPException) as error:
-            print(f"{node_url} did not answer: {error}; retrying", file=sys.stderr)
-        time.sleep(1)
+            response = error
+        with response:
+            responses.put((node_url, response.status, response.read().decode(errors="replace")))
+    except (OSError, http.client.HTTPException) as error:
+        responses.put((node_url, 503, str(error)))
+    except ValueError as error:
+        responses.put((node_url, 400, str(error)))
+
+
+def fetch_page(node_urls: Iterator[str], cursor: str | None) -> str:
+    """Returns the JSON of the page after cursor. Also asks the next node if one is slow or unavailable."""
+    query = urllib.parse.urlencode({"wait": 1} | ({"cursor": cursor} if cursor else {"start": "snapshot"}))
+    responses: Queue[tuple[str, int, str]] = Queue()
+    pending_urls: set[str] = set()
+    while True:
+        node_url = next(node_urls)
+        if node_url not in pending_urls:
+            pending_urls.add(node_url)
+            Thread(target=request_page, args=(node_url, query, responses), daemon=True).start()
+        try:
+            node_url, status, body = responses.get(timeout=HEDGE_DELAY_SECONDS)
+        except Empty:
+            continue
+        pending_urls.remove(node_url)
+        if status == 200:
+            return body
+        if status not in RETRYABLE_STATUSES:
+            sys.exit(f"The request to {node_url} failed with status {status}: {body}")
+        print(f"{node_url} is unavailable: {body}; retrying", file=sys.stderr)
+        time.sleep(RETRY_DELAY_SECONDS)
 
 
 def replace_null_characters(page: str) -> str:

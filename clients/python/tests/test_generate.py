@@ -12,8 +12,9 @@ class GenerateTest(unittest.TestCase):
         path_item = {"post": {"requestBody": content, "responses": {"200": content}}}
         record = {"properties": {"from": {"type": "string"}, "to": {"type": "integer"}}, "required": ["from"]}
         document = {
-            "paths": {f"/v1/cells/gift-card/{{id}}/{method}": path_item for method in ("import", "sendCommand")},
-            "components": {"schemas": {"None": record}},
+            "paths": {"/v1/changes": {"get": {}}}
+            | {f"/v1/cells/gift-card/{{id}}/{method}": path_item for method in ("import", "sendCommand")},
+            "components": {"schemas": {"None": record, "cellfleet.FeedEntry": {"properties": {"value": {}}}}},
         }
         module: dict[str, typing.Any] = {}
 

@@ -39,9 +39,13 @@ class Namespace:
 
 class ModuleGenerator:
     def __init__(self, document: JsonObject) -> None:
-        self._paths: JsonObject = document["paths"]
+        self._paths: JsonObject = {
+            path: path_item for path, path_item in document["paths"].items() if path.startswith("/v1/cells/")
+        }
         self._schemas: JsonObject = {
-            name: schema for name, schema in document["components"]["schemas"].items() if name != "cellfleet.Problem"
+            name: schema
+            for name, schema in document["components"]["schemas"].items()
+            if not name.startswith("cellfleet.")
         }
         self._namespace = Namespace(dir(builtins))
         self._type_names = {name: self._namespace.allocate_name(name) for name in self._schemas}

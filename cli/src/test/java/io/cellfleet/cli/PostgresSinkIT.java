@@ -1,5 +1,6 @@
 package io.cellfleet.cli;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -66,7 +68,13 @@ class PostgresSinkIT {
     addItem("m7:bob", "gone", 1);
     callMethod("cart/m7:bob/deleteCart", "{}");
     addItem("m7:bob", "é \\\\u0000 \\u0000", 9_007_199_254_740_991L);
-    addItem("m70:carol", "tea", 1);
+    // PostgreSQL compresses an index row, so this key is random.
+    String longKey =
+        new Random(1)
+            .ints(4_000, 0, 36)
+            .mapToObj(digit -> Integer.toString(digit, 36))
+            .collect(joining());
+    addItem("m70:carol", longKey, 1);
     callMethod("inventory/tea/addStock", "{\"quantity\": 4}");
     callMethod("inventory/jam/addStock", "{\"quantity\": 40}");
     int expectedCount = commandCount + 9;
@@ -82,6 +90,8 @@ class PostgresSinkIT {
     assertThat(readChangeCount()).isEqualTo(expectedCount);
     assertThat(database.runQuery("SELECT count(*) FROM cell_entries WHERE id = 'm8:load'"))
         .containsExactly(Integer.toString(commandCount));
+    assertThat(database.runQuery("SELECT key FROM cell_entries WHERE id = 'm70:carol'"))
+        .containsExactly(longKey);
     assertThat(database.runQuery(Files.readString(SINK_DIRECTORY.resolve("queries.sql"))))
         .containsExactly("m7:alice|tea|2", "m7:bob|é \\u0000 \ufffd|9007199254740991", "tea|4");
   }

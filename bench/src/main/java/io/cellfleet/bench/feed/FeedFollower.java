@@ -15,17 +15,29 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.JsonNode;
 
 /** Reads the change feed from any ready node into a {@link FeedChecker}, on a thread of its own. */
 public final class FeedFollower implements AutoCloseable {
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(40);
+
+  /** Exceeds the wait of one second, after which a node answers even without a change. */
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(1_500);
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(3);
 
   /** The feed's times are accurate to this. */
   private static final Duration TIME_MARGIN = Duration.ofSeconds(2);
+
+  private record NodeResponse(int status, String body) {}
+
+  private static final NodeResponse NO_RESPONSE = new NodeResponse(503, "");
 
   private final Fleet fleet;
   private final HistoryWriter history;
@@ -96,36 +108,47 @@ public final class FeedFollower implements AutoCloseable {
     }
   }
 
+  /** A page can be read twice, so a slow request is hedged, and the first page is used. */
   private JsonNode fetchPage(String query) throws InterruptedException {
+    BlockingQueue<NodeResponse> responses = new LinkedBlockingQueue<>();
+    Set<InetSocketAddress> pendingEndpoints = ConcurrentHashMap.newKeySet();
     while (true) {
-      Optional<HttpResponse<byte[]>> response = sendRequest(query);
-      int status = response.map(HttpResponse::statusCode).orElse(503);
-      if (status == 200) {
-        return Json.MAPPER.readTree(response.orElseThrow().body());
+      InetSocketAddress endpoint = fleet.selectReadyEndpoint();
+      Duration timeout = RETRY_DELAY;
+      if (endpoint != null && pendingEndpoints.add(endpoint)) {
+        timeout = HEDGE_DELAY;
+        var _ =
+            http.sendAsync(buildRequest(endpoint, query), HttpResponse.BodyHandlers.ofString())
+                .whenComplete((response, _) -> {
+                  pendingEndpoints.remove(endpoint);
+                  responses.add(
+                      response == null
+                          ? NO_RESPONSE
+                          : new NodeResponse(response.statusCode(), response.body()));
+                });
       }
-      checkState(status == 429 || status == 503, "GET /v1/changes returned status=%s", status);
-      Thread.sleep(RETRY_DELAY);
+      NodeResponse response = responses.poll(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      if (response != null) {
+        int status = response.status();
+        if (status == 200) {
+          return Json.MAPPER.readTree(response.body());
+        }
+        checkState(status == 429 || status == 503, "GET /v1/changes returned status=%s", status);
+        Thread.sleep(RETRY_DELAY);
+      }
     }
   }
 
-  private Optional<HttpResponse<byte[]>> sendRequest(String query) throws InterruptedException {
-    InetSocketAddress endpoint = fleet.selectReadyEndpoint();
-    if (endpoint == null) {
-      return Optional.empty();
-    }
+  private HttpRequest buildRequest(InetSocketAddress endpoint, String query) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(
                 URI.create(
-                    "http://%s:%d/v1/changes?%s"
+                    "http://%s:%d/v1/changes?wait=1&%s"
                         .formatted(endpoint.getHostString(), endpoint.getPort(), query)))
             .timeout(REQUEST_TIMEOUT);
     if (!token.isEmpty()) {
       request.header("Authorization", "Bearer " + token);
     }
-    try {
-      return Optional.of(http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray()));
-    } catch (IOException _) {
-      return Optional.empty();
-    }
+    return request.build();
   }
 }

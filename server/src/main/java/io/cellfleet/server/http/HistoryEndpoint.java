@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.cell.execution.CellErrors;
@@ -46,7 +47,8 @@ final class HistoryEndpoint {
   /** A read that the store does not answer goes on, and keeps its share of the limit. */
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final Set<String> PARAMETER_NAMES = Set.of("cursor", "start", "type", "idPrefix");
+  private static final Set<String> PARAMETER_NAMES =
+      Set.of("cursor", "start", "type", "idPrefix", "wait");
 
   private static final Problem TOO_MANY_READS =
       new Problem(
@@ -71,13 +73,19 @@ final class HistoryEndpoint {
 
   Route findFeedRoute(String query) {
     FeedPosition position;
+    Duration maxWait;
     try {
-      position = parseQuery(query);
+      Map<String, String> parameters = parseQuery(query);
+      maxWait =
+          Optional.ofNullable(parameters.remove("wait"))
+              .map(HistoryEndpoint::parseWait)
+              .orElse(MAX_WAIT);
+      position = parsePosition(parameters);
     } catch (IllegalArgumentException failure) {
       return new Problem(
           HttpResponseStatus.BAD_REQUEST, "invalid_argument", String.valueOf(failure.getMessage()));
     }
-    return (Route.Endpoint) _ -> serveRead(node, feed -> readPage(feed, position));
+    return (Route.Endpoint) _ -> serveRead(node, feed -> readPage(feed, position, maxWait));
   }
 
   static CompletableFuture<FullHttpResponse> describeHistory(Node node) {
@@ -92,7 +100,7 @@ final class HistoryEndpoint {
                             .getBytes(StandardCharsets.UTF_8))));
   }
 
-  private static FeedPosition parseQuery(String query) {
+  private static Map<String, String> parseQuery(String query) {
     Map<String, String> parameters = new HashMap<>();
     for (String parameter : Splitter.on('&').omitEmptyStrings().split(query)) {
       List<String> parts = Splitter.on('=').limit(2).splitToList(parameter);
@@ -101,13 +109,28 @@ final class HistoryEndpoint {
               && PARAMETER_NAMES.contains(parts.getFirst())
               && parameters.put(parts.getFirst(), PercentEncoding.decodeParameter(parts.getLast()))
                   == null,
-          "The query has '%s', expected cursor, start, type or idPrefix, once each",
+          "The query has '%s', expected cursor, start, type, idPrefix or wait, once each",
           parameter);
     }
+    return parameters;
+  }
+
+  private static Duration parseWait(String text) {
+    Long seconds = Longs.tryParse(text);
+    checkArgument(
+        seconds != null && seconds >= 0 && seconds <= MAX_WAIT.toSeconds(),
+        "The wait is '%s', expected whole seconds from 0 to %s",
+        text,
+        MAX_WAIT.toSeconds());
+    return Duration.ofSeconds(seconds);
+  }
+
+  private static FeedPosition parsePosition(Map<String, String> parameters) {
     String cursor = parameters.get("cursor");
     if (cursor != null) {
       checkArgument(
-          parameters.size() == 1, "The cursor holds its filter, so it takes no other parameter");
+          parameters.size() == 1,
+          "The cursor holds its filter, so it takes no other parameter than wait");
       return new FeedPosition.Cursor(cursor);
     }
     String type = parameters.getOrDefault("type", "");
@@ -128,7 +151,8 @@ final class HistoryEndpoint {
     };
   }
 
-  private CompletableFuture<FullHttpResponse> readPage(ChangeFeed feed, FeedPosition position) {
+  private CompletableFuture<FullHttpResponse> readPage(
+      ChangeFeed feed, FeedPosition position, Duration maxWait) {
     if (!node.isReady()) {
       return completedFuture(
           ReadinessEndpoint.describeNotReady(node.getReport().state()).toResponse());
@@ -138,7 +162,7 @@ final class HistoryEndpoint {
     }
     readCount++;
     // A stopping node must not wait for long polls.
-    return feed.readPage(position, () -> node.isReady() ? MAX_WAIT : Duration.ZERO)
+    return feed.readPage(position, () -> node.isReady() ? maxWait : Duration.ZERO)
         .thenCompose(page -> scheduler.compute(() -> createJson(HistoryJson.encodePage(page))))
         .whenComplete((_, _) -> readCount--);
   }

@@ -280,7 +280,7 @@ final class CellApiTest extends HttpServerFixture {
     var paths = document.get("paths");
 
     assertThat(paths.propertyNames())
-        .containsExactly("/v1/cells/cart/{id}/add", "/v1/cells/cart/{id}/get");
+        .containsExactly("/v1/changes", "/v1/cells/cart/{id}/add", "/v1/cells/cart/{id}/get");
     assertThat(
             paths.get("/v1/cells/cart/{id}/get").at("/get/parameters").findValuesAsString("name"))
         .containsExactly("sku", "quantity");
