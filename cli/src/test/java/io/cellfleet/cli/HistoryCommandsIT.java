@@ -3,6 +3,7 @@ package io.cellfleet.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -68,6 +69,10 @@ class HistoryCommandsIT {
         .isEqualTo(changes.get(0).toString());
     assertThat(fleet.runCommand("changes", cursorFlag).stderr()).contains("another --type");
 
+    assertThat(readPage("wait=0&cursor=" + cursor).get("changes")).isEqualTo(changes);
+    checkDoctorReportsMissingObjects();
+
+    assertProblem("start=now&wait=6", 400, "invalid_argument");
     assertProblem("", 400, "invalid_argument");
     assertProblem("cursor=" + cursor + "&type=warehouse", 400, "invalid_argument");
     assertProblem("cursor=" + cursor.substring(2), 400, "invalid_cursor");
@@ -106,6 +111,25 @@ class HistoryCommandsIT {
         fleet.runCommand("backup", "--at=2020-01-01T00:00Z", "--to", COPY_URL + "2");
     assertThat(tooEarly.exitCode()).isEqualTo(1);
     assertThat(tooEarly.stderr()).contains("the history reaches from");
+  }
+
+  private void checkDoctorReportsMissingObjects() throws IOException, InterruptedException {
+    assertThat(runSuccessfully("doctor").stdout()).containsPattern("ok +history +1 snapshots");
+    List<String> keys = fleet.getBucket().listKeys();
+    List<String> deletedKeys =
+        Stream.of("/chunks/", "/files")
+            .map(part -> keys.stream().filter(key -> key.contains(part)).findFirst().orElseThrow())
+            .toList();
+    for (String key : deletedKeys) {
+      fleet.getBucket().deleteObject(key);
+    }
+
+    CommandResult result = fleet.runCommand("doctor");
+
+    assertThat(result.stderr()).contains("failed checks: history");
+    assertThat(result.stdout())
+        .contains(Lists.transform(deletedKeys, key -> key.substring(key.indexOf("history/"))));
+    runSuccessfully("doctor", "--skip-history");
   }
 
   /** Returns a restorable time that follows every write so far. */

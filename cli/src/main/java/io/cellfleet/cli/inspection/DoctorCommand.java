@@ -6,6 +6,7 @@ import io.cellfleet.cli.inspection.CheckResult.Status;
 import io.cellfleet.cli.operator.Output;
 import io.cellfleet.core.storage.fleet.FleetTokens;
 import io.cellfleet.core.storage.schema.SchemaStore;
+import io.cellfleet.core.storage.settings.SettingsStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -35,6 +36,11 @@ public final class DoctorCommand implements Runnable {
       names = "--skip-data",
       description = "Do not verify the stored data, which reads all of it.")
   private boolean skipData;
+
+  @Option(
+      names = "--skip-history",
+      description = "Do not verify the retained history, which reads all changes of the retention.")
+  private boolean skipHistory;
 
   @Mixin private Output output;
 
@@ -102,6 +108,9 @@ public final class DoctorCommand implements Runnable {
               "schema",
               Status.WARNING,
               "none is recorded, as with the example types or the first release, so the next application version is not checked"));
+    }
+    if (!skipHistory && !damage.containsKey(SettingsStore.KEY)) {
+      new HistoryVerifier(connection).runCheck(damage).ifPresent(this::addResult);
     }
     return damage;
   }
