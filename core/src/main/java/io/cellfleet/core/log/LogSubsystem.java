@@ -46,7 +46,7 @@ public final class LogSubsystem {
     Bucket bucket = storage.bucket;
     LeaseKeeper lease = storage.lease;
     Membership membership = cluster.membership;
-    archiver = new RecordArchiver(scope, storage, this::awaitCommit);
+    archiver = new RecordArchiver(scope, storage, lifecycle::isJoined, this::awaitCommit);
     rollUps =
         new RollUpWriter(
             scope,

@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,6 +60,7 @@ public final class RecordArchiver {
   private final TaskScope scope;
   private final StorageSubsystem storage;
   private final EpochClock clock;
+  private final BooleanSupplier isJoined;
   private final LongFunction<CompletableFuture<Void>> awaitCommit;
   private @Nullable Archive archive;
   private long appendedSequence;
@@ -68,10 +70,12 @@ public final class RecordArchiver {
   RecordArchiver(
       TaskScope scope,
       StorageSubsystem storage,
+      BooleanSupplier isJoined,
       LongFunction<CompletableFuture<Void>> awaitCommit) {
     this.scope = scope;
     this.storage = storage;
     this.clock = storage.bucket.getEpochClock();
+    this.isJoined = isJoined;
     this.awaitCommit = awaitCommit;
   }
 
@@ -111,7 +115,7 @@ public final class RecordArchiver {
   LogRecord addRecord(LogRecord.Builder record) {
     if (archive != null) {
       // The tick does not run during a slow write of a chunk, or a pause of the process.
-      clock.advanceTo(storage.bucket.getEarliestSeconds());
+      clock.advanceTo(getPastSeconds());
     }
     LogRecord stamped = record.setEpoch(clock.getEpoch()).build();
     appendedSequence = stamped.getSequence();
@@ -179,8 +183,20 @@ public final class RecordArchiver {
         });
   }
 
+  /**
+   * An epoch that is ahead spreads to all nodes and never decreases. So until the peers' wall
+   * clocks check the store's time, this node's own wall clock does.
+   */
+  private long getPastSeconds() {
+    long storeSeconds = storage.bucket.getEarliestSeconds();
+    return isJoined.getAsBoolean()
+        ? storeSeconds
+        : Math.min(storeSeconds, scope.readWallMillis() / 1_000);
+  }
+
   private void advanceClock() {
-    clock.advanceTo(Math.max(1, storage.bucket.getEarliestSeconds()));
+    // The watermark 0 stands for a history that has not begun.
+    clock.advanceTo(Math.max(2, getPastSeconds()));
     if (clock.getEpoch() == observedEpoch
         && scope.hasElapsed(epochStartNanos, MAX_EPOCH_DURATION)) {
       clock.advanceTo(observedEpoch + 1);

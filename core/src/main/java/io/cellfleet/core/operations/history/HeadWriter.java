@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.proto.FleetSettings;
 import io.cellfleet.core.proto.HistoryHead;
 import io.cellfleet.core.proto.HistoryManifest;
@@ -41,14 +42,16 @@ final class HeadWriter {
 
   private final TaskScope scope;
   private final StorageSubsystem storage;
+  private final StoreClock clock;
   private final SnapshotScheduler snapshots;
   private int failedRoundCount;
   private long reportNanos;
   private long watermark;
 
-  HeadWriter(TaskScope scope, StorageSubsystem storage) {
+  HeadWriter(TaskScope scope, StorageSubsystem storage, StoreClock clock) {
     this.scope = scope;
     this.storage = storage;
+    this.clock = clock;
     this.snapshots = new SnapshotScheduler(storage.ownershipRecords);
   }
 
@@ -99,6 +102,7 @@ final class HeadWriter {
                         selection.epoch(),
                         settings,
                         storage.bucket.getEarliestSeconds());
+                    MisdatedPeriods.updatePeriods(head, next, clock.getLatestSeconds());
                     return restore.thenCompose(record -> {
                       RestorePeriods.updatePeriods(
                           head, next, record, storage.bucket.getEpochClock().getEpoch());

@@ -112,6 +112,7 @@ public final class HistoryCutReader {
               .formatted(time, times.lowerEndpoint(), times.upperEndpoint()));
     }
     RestorePeriods.checkTime(head, time);
+    MisdatedPeriods.checkTime(head, time);
     return head.getSnapshotsList().reversed().stream()
         .filter(snapshot -> snapshot.getEndEpoch() < time.getEpochSecond())
         .findFirst()

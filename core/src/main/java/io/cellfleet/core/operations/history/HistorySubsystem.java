@@ -47,7 +47,7 @@ public final class HistorySubsystem {
     this.scope = context.scope();
     this.lifecycle = context.lifecycle();
     this.storage = storage;
-    this.writer = new HeadWriter(scope, storage);
+    this.writer = new HeadWriter(scope, storage, context.clock());
     this.membership = cluster.membership;
   }
 

@@ -27,7 +27,7 @@ final class RestorePeriods {
     List<EpochRange> periods = new ArrayList<>(previous.getRestorePeriodsList());
     boolean unfinished = RestoreRecordStore.isUnfinished(restore);
     boolean begun = previous.getWatermark() > 0;
-    boolean open = !periods.isEmpty() && periods.getLast().getLastEpoch() == Long.MAX_VALUE;
+    boolean open = EpochRanges.isLastOpen(periods);
     if (open || unfinished || (begun && restore.getNumber() != previous.getRestoreNumber())) {
       long firstEpoch = open ? periods.removeLast().getFirstEpoch() : previous.getWatermark() + 1;
       periods.add(
@@ -36,27 +36,13 @@ final class RestorePeriods {
               .setLastEpoch(unfinished ? Long.MAX_VALUE : currentEpoch + EPOCH_MARGIN)
               .build());
     }
-    if (next.getSnapshotsCount() > 0) {
-      periods.removeIf(period -> period.getLastEpoch() < next.getSnapshots(0).getEndEpoch());
-    }
-    next.setRestoreNumber(restore.getNumber()).clearRestorePeriods().addAllRestorePeriods(periods);
+    next.setRestoreNumber(restore.getNumber())
+        .clearRestorePeriods()
+        .addAllRestorePeriods(EpochRanges.removeExpired(periods, next));
   }
 
   /** Throws {@link HistoryException} if a restore may have been running at {@code time}. */
   static void checkTime(HistoryHead head, Instant time) {
-    for (EpochRange period : head.getRestorePeriodsList()) {
-      if (period.getFirstEpoch() < time.getEpochSecond()
-          && time.getEpochSecond() <= period.getLastEpoch()) {
-        throw new HistoryException(
-            HistoryException.Reason.TIME_OUT_OF_RANGE,
-            "A restore was running at %s; choose a time up to %s%s"
-                .formatted(
-                    time,
-                    Instant.ofEpochSecond(period.getFirstEpoch()),
-                    period.getLastEpoch() == Long.MAX_VALUE
-                        ? ""
-                        : " or from " + Instant.ofEpochSecond(period.getLastEpoch() + 1)));
-      }
-    }
+    EpochRanges.checkTime(head.getRestorePeriodsList(), time, "A restore was running");
   }
 }

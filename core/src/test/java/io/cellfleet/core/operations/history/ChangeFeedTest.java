@@ -140,6 +140,44 @@ class ChangeFeedTest {
   }
 
   @Test
+  void ignoresDateOfJoiningNodeThatIsAhead() {
+    TestNode node = startWithHistory(Duration.ofHours(6));
+    fleet.startNode("b");
+    fleet.startNode("c");
+    TestNode outlier = fleet.createNode("d", 64 << 20);
+    outlier.dateOffsetSeconds = Duration.ofDays(1).toSeconds();
+    outlier.startFor(Duration.ofSeconds(20));
+    Instant writeTime = Instant.ofEpochSecond(environment.store.getDateSeconds());
+
+    writeCell(node, "cell", 1);
+    fleet.runSeconds(10);
+
+    assertThat(Iterables.getOnlyElement(readChanges()).time())
+        .isBetween(writeTime.minusSeconds(2), writeTime.plusSeconds(2));
+  }
+
+  @Test
+  void refusesCutFromTimeAtWhichEpochWasAhead() {
+    TestNode node = startWithHistory(Duration.ofHours(6));
+    Instant before = Instant.ofEpochSecond(environment.store.getDateSeconds() - 4);
+    environment.store.dateOffsetSeconds += 600;
+    node.wallOffsetSeconds += 600;
+    fleet.runSeconds(10);
+    environment.store.dateOffsetSeconds -= 600;
+    node.wallOffsetSeconds -= 600;
+    // A cut from the next minutes would lack this change, whose epoch is ten minutes ahead.
+    writeCell(node, "cell", 1);
+    fleet.runSeconds(60);
+    Instant during = before.plusSeconds(60);
+
+    assertThatThrownBy(() -> readCut(during)).hasStackTraceContaining("clock was ahead");
+    fleet.runSeconds(1_200);
+    assertThatThrownBy(() -> readCut(during)).hasStackTraceContaining("clock was ahead");
+    assertThat(readCut(before)).isNotEmpty();
+    assertThat(readCut(before.plusSeconds(1_200))).isNotEmpty();
+  }
+
+  @Test
   void releasesNoChangeThatCrashKeepsOutOfLog() {
     TestNode node = startWithHistory(Duration.ofHours(6));
     writeCell(node, "cell", 1);
