@@ -22,7 +22,8 @@ import java.util.function.LongConsumer;
  * request whose delay exceeds the limit is refused. As in CoDel, the limit absorbs a burst, and is
  * lower for a standing queue, which adds latency but no throughput. While a queue stands or the
  * loops lag, {@link #isFull} bounds its length, so that an I/O loop can refuse instead, even if the
- * event loop gets no CPU time.
+ * event loop gets no CPU time. While lagging loops do that, the clients' requests that they have
+ * passed get the longest limit.
  *
  * <p>Tenants take turns, so the delay and the refusals fall on those with the most requests.
  *
@@ -95,8 +96,11 @@ public final class AdmissionQueue {
   private final OverloadShedder shedder;
   private final LongConsumer delayObserver;
   private final Queue<Entry> submitted = new ConcurrentLinkedQueue<>();
-  private final FairQueue<Entry> clientEntries = new FairQueue<>(REQUESTS_PER_TURN);
-  private final FairQueue<Entry> peerEntries = new FairQueue<>(REQUESTS_PER_TURN);
+  private long turnCount;
+  private final FairQueue<Entry> clientEntries =
+      new FairQueue<>(REQUESTS_PER_TURN, () -> turnCount++);
+  private final FairQueue<Entry> peerEntries =
+      new FairQueue<>(REQUESTS_PER_TURN, () -> turnCount++);
   private final AtomicInteger length = new AtomicInteger();
   private final AtomicBoolean sliceScheduled = new AtomicBoolean();
   private boolean isPermitPollScheduled;
@@ -217,11 +221,9 @@ public final class AdmissionQueue {
     }
   }
 
-  /** Returns the queue whose next entry is older. It is empty if no entry qualifies. */
+  /** Returns the queue whose turn comes first. It is empty if no entry qualifies. */
   private FairQueue<Entry> selectQueue(boolean includesClients) {
-    Entry client = includesClients ? clientEntries.peek() : null;
-    Entry peer = peerEntries.peek();
-    return client != null && (peer == null || client.submitNanos() - peer.submitNanos() <= 0)
+    return includesClients && clientEntries.getTurnNumber() < peerEntries.getTurnNumber()
         ? clientEntries
         : peerEntries;
   }
@@ -311,10 +313,11 @@ public final class AdmissionQueue {
     if (!shedsLoad) {
       return Long.MAX_VALUE;
     }
-    if (queueLength < MAX_LIGHT_LENGTH) {
+    boolean isForwarded = source == Source.PEER;
+    // Where the I/O loops bound the queue, a refusal here would only be a slower one.
+    if (queueLength < MAX_LIGHT_LENGTH || (!isForwarded && shedder.limitsQueue())) {
       return RequestDeadline.LIGHT_LOAD_QUEUE_TIMEOUT.toNanos();
     }
-    boolean isForwarded = source == Source.PEER;
     if (queueLength < (isForwarded ? 2 : 1) * MIN_OVERLOAD_LENGTH) {
       return RequestDeadline.QUEUE_TIMEOUT.toNanos();
     }

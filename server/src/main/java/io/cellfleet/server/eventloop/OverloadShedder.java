@@ -75,11 +75,16 @@ public final class OverloadShedder {
   }
 
   /**
-   * Returns how many requests may wait. I/O loops can read them faster than the event loop refuses
-   * them, and each holds a connection. A single loop cannot, and only loses CPU time to a limit.
+   * Returns whether the number of waiting requests is limited. I/O loops can read them faster than
+   * the event loop refuses them, and each holds a connection. A single loop cannot, and only loses
+   * CPU time to a limit.
    */
+  boolean limitsQueue() {
+    return overloaded && loopCount.get() > 1;
+  }
+
   int getQueueLimit() {
-    return overloaded && loopCount.get() > 1 ? limit : Integer.MAX_VALUE;
+    return limitsQueue() ? limit : Integer.MAX_VALUE;
   }
 
   /** Counts a request as in progress, whatever the limit is. */

@@ -164,6 +164,37 @@ final class AdmissionQueueTest {
     assertThat(permits.size()).isBetween(29_900, 30_100);
   }
 
+  @ParameterizedTest
+  @EnumSource(Source.class)
+  void startsOtherSourceBesideNoisyTenantWithoutDelay(Source noisySource) {
+    checksFullness = true;
+    noise = () -> IntStream.range(0, 40).forEach(_ -> submitRequest(noisySource, NOISY_TENANT));
+
+    offerLoad(noisySource == Source.PEER ? 1 : 0, noisySource == Source.PEER ? 0 : 1, 3000);
+
+    assertThat(refusedTenants).containsExactly(NOISY_TENANT);
+    assertThat(Collections.max(startDelaysNanos)).isLessThan(10 * MILLISECOND);
+  }
+
+  /** The I/O loops read 2,000 requests before a late timer shows the overload. */
+  @Test
+  void startsEveryRequestThatPassedTheSocketWhileTimersAreLate() {
+    checksFullness = true;
+    startCostNanos = MILLISECOND;
+    IntStream.range(0, 2_000).forEach(_ -> submitRequest(Source.CLIENT));
+    reportLateTimers();
+
+    for (int index = 0; index < 500; index++) {
+      offerLoad(2, 0, 10);
+      permits.forEach(Permit::release);
+      permits.clear();
+    }
+
+    assertThat(refusals).isEmpty();
+    assertThat(startDelaysNanos).hasSizeGreaterThan(4_900);
+    assertThat(startDelaysNanos.getLast()).isLessThan(600 * MILLISECOND);
+  }
+
   @Test
   void refusesRetriesWhileFirstAttemptsWaitInStandingQueue() {
     offerLoad(11, 0, 500);

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ public final class FairQueue<E> {
     final int tenantHash;
     final Queue<E> elements = new ArrayDeque<>(1);
     int servedCount;
+    long turnNumber;
 
     TenantQueue(int tenantHash) {
       this.tenantHash = tenantHash;
@@ -29,6 +31,7 @@ public final class FairQueue<E> {
   }
 
   private final int quantum;
+  private final LongSupplier turnNumbers;
   private final Map<Integer, TenantQueue<E>> queuesByTenant = new HashMap<>();
 
   /** The values of {@code queuesByTenant}, none of which is empty, in the order of their turns. */
@@ -38,7 +41,21 @@ public final class FairQueue<E> {
 
   /** {@code quantum} is the number of elements that a tenant gets served in one turn. */
   public FairQueue(int quantum) {
+    this(quantum, () -> 0);
+  }
+
+  /**
+   * {@code turnNumbers} gives an increasing number to each turn that joins the rotation. Queues
+   * that share it form one rotation, if the one with the lowest {@link #getTurnNumber} is served.
+   */
+  public FairQueue(int quantum, LongSupplier turnNumbers) {
     this.quantum = quantum;
+    this.turnNumbers = turnNumbers;
+  }
+
+  /** Returns the number of the next element's turn, or {@link Long#MAX_VALUE} if there is none. */
+  public long getTurnNumber() {
+    return isEmpty() ? Long.MAX_VALUE : rotation.element().turnNumber;
   }
 
   public int getSize() {
@@ -56,7 +73,7 @@ public final class FairQueue<E> {
   public void add(int tenantHash, E element) {
     TenantQueue<E> queue = queuesByTenant.computeIfAbsent(tenantHash, TenantQueue::new);
     if (queue.elements.isEmpty()) {
-      rotation.add(queue);
+      appendTurn(queue);
     }
     queue.elements.add(element);
     size++;
@@ -83,10 +100,15 @@ public final class FairQueue<E> {
     if (queue.elements.isEmpty()) {
       queuesByTenant.remove(rotation.remove().tenantHash);
     } else if (queue.servedCount >= quantum) {
-      queue.servedCount = 0;
-      rotation.add(rotation.remove());
+      appendTurn(rotation.remove());
     }
     return element;
+  }
+
+  private void appendTurn(TenantQueue<E> queue) {
+    queue.servedCount = 0;
+    queue.turnNumber = turnNumbers.getAsLong();
+    rotation.add(queue);
   }
 
   public void removeIf(Predicate<E> filter) {

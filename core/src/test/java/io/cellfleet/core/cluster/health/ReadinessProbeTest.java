@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReadinessProbeTest {
   private final TestFleet fleet = new TestFleet();
@@ -20,13 +20,13 @@ class ReadinessProbeTest {
   private final List<TestNode> peers = List.of(fleet.startNode("first"), fleet.startNode("second"));
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void isNotReadyOnceFencedWhileCutOffFromPeersAndStore(boolean canCallPeers) {
+  @CsvSource({"false,0", "false,900", "true,0", "true,900"})
+  void isNotReadyOnceFencedWhileCutOffFromPeersAndStore(boolean canCallPeers, int leaseAgeMillis) {
     fleet.runSeconds(60);
     String id = fleet.findCellOwnedBy("victim", victim);
     String incarnation = victim.getIncarnation();
     assertThat(confirmReadiness()).isTrue();
-    awaitRenewal();
+    awaitLeaseAge(leaseAgeMillis);
     victim.store = (_, _, _) -> new CompletableFuture<>();
     if (!canCallPeers) {
       victim.transport = (_, _) -> new CompletableFuture<>();
@@ -39,27 +39,26 @@ class ReadinessProbeTest {
                     : fleet.deliverCall(address, request));
     assertThat(peers.getFirst().sendRequest(buildCommand(id)).hasReply()).isTrue();
 
-    assertThat(confirmReadiness()).isFalse();
-    assertThat(victim.node.hasLiveLease()).as("the lease by the node's own clock").isTrue();
+    assertUnreadyWithLiveLease(leaseAgeMillis);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3})
-  void isNotReadyOnceFencedWhileItReachesOnlyPeerThatIsCutOffToo(int neighborIndex) {
+  @CsvSource({"0,0", "1,0", "2,0", "3,0", "0,900", "3,600"})
+  void isNotReadyOnceFencedWhileItReachesOnlyPeerThatIsCutOffToo(
+      int neighborIndex, int leaseAgeMillis) {
     List<TestNode> majority = new ArrayList<>(peers);
     majority.addAll(List.of(fleet.startNode("third"), fleet.startNode("fourth")));
     TestNode neighbor = majority.remove(neighborIndex);
     fleet.runSeconds(120);
     String id = fleet.findCellOwnedBy("victim", victim);
     List<TestNode> minority = List.of(victim, neighbor);
-    awaitRenewal();
+    awaitLeaseAge(leaseAgeMillis);
     minority.forEach(node -> node.store = (_, _, _) -> new CompletableFuture<>());
     limitCallsToGroup(minority);
     limitCallsToGroup(majority);
     assertThat(majority.getFirst().sendRequest(buildCommand(id)).hasReply()).isTrue();
 
-    assertThat(confirmReadiness()).isFalse();
-    assertThat(victim.node.hasLiveLease()).as("the lease by the node's own clock").isTrue();
+    assertUnreadyWithLiveLease(leaseAgeMillis);
   }
 
   @Test
@@ -77,11 +76,29 @@ class ReadinessProbeTest {
     assertThat(confirmReadiness()).isTrue();
   }
 
-  /** The takeover and the check take 2 s, and must end within the 3 s of the victim's lease. */
-  private void awaitRenewal() {
+  /**
+   * The takeover must end within the victim's lease, whatever {@code leaseAgeMillis} was at the
+   * cut. After a cut at a renewal the check must too, so the lease's expiry cannot explain its
+   * result.
+   */
+  private void assertUnreadyWithLiveLease(int leaseAgeMillis) {
+    assertThat(victim.node.hasLiveLease()).as("the lease before the check").isTrue();
+    long startNanos = fleet.environment.scope.readNanos();
+
+    assertThat(confirmReadiness()).isFalse();
+
+    assertThat(fleet.environment.scope.hasElapsed(startNanos, Duration.ofMillis(800))).isFalse();
+    if (leaseAgeMillis == 0) {
+      assertThat(victim.node.hasLiveLease()).as("the lease after the check").isTrue();
+    }
+  }
+
+  /** Returns {@code ageMillis} after the victim's next renewal. */
+  private void awaitLeaseAge(int ageMillis) {
     String version = victim.node.getLeaseVersion();
     fleet.environment.loop.awaitResult(
         fleet.environment.scope.waitUntil(() -> !victim.node.getLeaseVersion().equals(version)));
+    fleet.environment.loop.runFor(Duration.ofMillis(ageMillis));
   }
 
   private boolean confirmReadiness() {
