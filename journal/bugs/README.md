@@ -51,6 +51,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A copy of a bucket repeated a payment](wakeups/copy-before-first-task.md)
 - [A task failed without running when its argument had a newer field](wakeups/task-newer-argument.md)
 
+## History
+
+- [A slow chunk gave later changes an earlier time](history/late-epoch.md)
+- [One node's wrong `Date` moved the history's clock for the whole fleet](history/epoch-ahead.md)
+- [Parts of the history outlived their retention](history/late-erasure.md)
+- [A long map key stopped the PostgreSQL sink](history/sink-long-key.md)
+
 ## Erasure and cleanup
 
 - [A layer that arrived again kept deleted bytes](erasure/late-layer.md)

@@ -19,11 +19,14 @@ import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.history.HistorySettings;
 import io.cellfleet.core.storage.restore.RestoreRecordStore;
+import io.cellfleet.core.storage.settings.SettingsStore;
 import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.core.storage.state.Transaction;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -238,6 +241,35 @@ class BackupTest {
   }
 
   @Test
+  void omitsResultOfCellWhoseCreationAndDeletionWereMergedInPastCut() {
+    source.loop.awaitResult(
+        new SettingsStore(source.scope, source.createBucket())
+            .updateSettings(settings ->
+                HistorySettings.setRetention(
+                    settings, Duration.ofHours(6), source.store.getDateSeconds(), source.random)));
+    source.loop.runFor(Duration.ofMinutes(2));
+    writeAndDeleteCell("bob", "secret result");
+    // These changes are large enough to cause a merge in every shard.
+    source.cellMethod =
+        _ ->
+            new ExecutionResult.Returned(
+                ByteString.EMPTY,
+                Map.of(
+                    ByteString.copyFromUtf8("key"),
+                    Optional.of(ByteString.copyFrom(new byte[300 << 10]))));
+    for (int index = 0; index < 64; index++) {
+      writeCell("large" + index);
+    }
+    source.loop.runFor(Duration.ofSeconds(5));
+    Instant time = Instant.ofEpochSecond(source.store.getDateSeconds());
+    source.loop.runFor(Duration.ofMinutes(4));
+
+    source.loop.awaitResult(createBackup(source.scope).copyFleet(Optional.of(time)));
+
+    assertThat(readCopy().contains("secret")).isFalse();
+  }
+
+  @Test
   void keepsRecentResultOfCellThatWasNotDeleted() {
     source.cellMethod =
         _ ->
@@ -252,6 +284,10 @@ class BackupTest {
   }
 
   private void writeAndDeleteCell(String result) {
+    writeAndDeleteCell("alice", result);
+  }
+
+  private void writeAndDeleteCell(String id, String result) {
     source.cellMethod =
         _ ->
             new ExecutionResult.Returned(
@@ -259,14 +295,14 @@ class BackupTest {
                 Map.of(
                     ByteString.copyFromUtf8("key"),
                     Optional.of(ByteString.copyFromUtf8("secret state"))));
-    writeCell();
+    writeCell(id);
     source.loop.runFor(Duration.ofMinutes(1));
     var deletion = new Transaction(CellState.EMPTY.data());
     deletion.allowWrites();
     deletion.deleteCell();
     var deleted = new ExecutionResult.Returned(ByteString.EMPTY, deletion.takeMutations());
     source.cellMethod = _ -> deleted;
-    writeCell();
+    writeCell(id);
     source.loop.runFor(Duration.ofSeconds(1));
   }
 
@@ -315,15 +351,18 @@ class BackupTest {
                 .build()));
   }
 
-  /** The handler of the source store applies only to the node. */
   private CompletableFuture<Backup.Progress> startBackup(TaskScope scope) {
+    return createBackup(scope).copyFleet();
+  }
+
+  /** The handler of the source store applies only to the node. */
+  private Backup createBackup(TaskScope scope) {
     return new Backup(
-            scope,
-            createBucket(scope, source.store::applyRequest),
-            createBucket(scope, request -> target.store.handler.apply(request)),
-            Backup.DEFAULT_BYTES_PER_SECOND,
-            _ -> {})
-        .copyFleet();
+        scope,
+        createBucket(scope, source.store::applyRequest),
+        createBucket(scope, request -> target.store.handler.apply(request)),
+        Backup.DEFAULT_BYTES_PER_SECOND,
+        _ -> {});
   }
 
   private Bucket createBucket(TaskScope scope, Function<StoreRequest, StoreResult> handler) {
