@@ -3,6 +3,7 @@
 
 The node starts as version v1. It is restarted as v2 once the node at --predecessor-url is ready as
 v2 and the rollout gate is open. The first node has no predecessor, and waits for SIGUSR1 instead.
+For K restarts at once, form K such chains and pass --max-unavailable K.
 A node that exits for another reason is started again. Needs Linux and CELLFLEET_ADMIN_TOKEN.
 """
 
@@ -107,9 +108,11 @@ class Supervisor:
                 time.sleep(SAMPLE_INTERVAL_SECONDS)
             self.record_stages()
 
-    def deploy_node(self) -> None:
+    def deploy_node(self, max_unavailable: int) -> None:
         self.record_event("turn")
-        wait_until(lambda: fetch_text(self.admin_url + "/v1/fleet/rollout-gate?toVersion=v2"))
+        gate_url = f"{self.admin_url}/v1/fleet/rollout-gate?toVersion=v2&maxUnavailable={max_unavailable}"
+        # Each check calls every node, and max_unavailable supervisors can be checking.
+        wait_until(lambda: fetch_text(gate_url), POLL_INTERVAL_SECONDS * max_unavailable)
         self.record_stages()
         self.record_event("gate")
         self.process.terminate()
@@ -144,6 +147,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--admin-url", required=True, help="this node's admin API")
     parser.add_argument("--predecessor-url", help="the admin API of the node that is restarted before this one")
+    parser.add_argument("--max-unavailable", type=int, default=1, help="the number of chains of predecessors")
     parser.add_argument("--output-dir", type=Path, required=True)
     parser.add_argument("command", nargs="+", help="the node's command, after --")
     arguments = parser.parse_args()
@@ -159,7 +163,7 @@ def main() -> None:
             wait_for_predecessor(arguments.predecessor_url)
         else:
             deploy_requested.wait()
-        supervisor.deploy_node()
+        supervisor.deploy_node(arguments.max_unavailable)
         supervisor.restart_node_after_exits()
     finally:
         supervisor.process.kill()

@@ -227,6 +227,7 @@ final class NodeOptions extends OptionGroup {
         defaults.checkpointInterval(),
         defaults.sharedLogBytesPerSecond(),
         defaults.hotShardRequestRate(),
+        defaults.maxSmallFleetSize(),
         defaults.messageLimits());
   }
 

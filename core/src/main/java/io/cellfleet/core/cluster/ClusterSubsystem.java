@@ -78,7 +78,9 @@ public final class ClusterSubsystem {
     statuses =
         new StatusExchange(
             scope, membership, peers, lease, context.registry()::buildStatus, routeListener);
-    discovery = new FleetDiscovery(scope, storage.bucket, membership, peers, statuses);
+    int maxSmallFleetSize = context.config().tuning().maxSmallFleetSize();
+    discovery =
+        new FleetDiscovery(scope, storage.bucket, membership, peers, statuses, maxSmallFleetSize);
     authorizer = new PeerAuthorizer(scope, membership, discovery);
     recoveryFailures = new RecoveryFailures(membership, statuses);
     isolation =
@@ -89,6 +91,8 @@ public final class ClusterSubsystem {
             lease,
             recoveryFailures::hasFailure,
             lifecycle::isDraining);
+    lease.setExtensionCondition(
+        () -> membership.getMembers().size() >= maxSmallFleetSize && isolation.reachesMajority());
     eventLoop = new EventLoopMonitor(scope);
     observer = new PeerObserver(scope, membership, peers, eventLoop, storeMonitor, lease);
     quorum = new QuorumMonitor(scope, membership, observer, lease, store);

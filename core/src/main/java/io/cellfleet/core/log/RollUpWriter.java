@@ -40,6 +40,11 @@ public final class RollUpWriter {
    */
   private static final Duration MAX_INTERVAL = Duration.ofSeconds(4);
 
+  /**
+   * A roll-up starts this long before the renewal of an extended lease, which then publishes it.
+   */
+  private static final Duration RENEWAL_LEAD = Duration.ofMillis(400);
+
   private static final Duration EARLY_CHECK_INTERVAL = Duration.ofMillis(100);
 
   private final TaskScope scope;
@@ -86,12 +91,21 @@ public final class RollUpWriter {
   }
 
   public void startTimers() {
-    scope.repeatSequentially(
-        () ->
-            Comparators.min(
-                bucket.stretchInterval(membership.scaleInterval(INTERVAL)), MAX_INTERVAL),
-        this::startRollUp);
+    scope.repeatSequentially(this::computeInterval, this::startPeriodicRollUp);
     objects.startTimers(membership);
+  }
+
+  private Duration computeInterval() {
+    return lease.isExtended()
+        ? INTERVAL
+        : Comparators.min(bucket.stretchInterval(membership.scaleInterval(INTERVAL)), MAX_INTERVAL);
+  }
+
+  private CompletableFuture<Void> startPeriodicRollUp() {
+    Duration delay = lease.getRenewalDelay().minus(RENEWAL_LEAD);
+    return lease.isExtended() && delay.isPositive()
+        ? scope.sleep(delay).thenCompose(_ -> startRollUp())
+        : startRollUp();
   }
 
   /**

@@ -28,10 +28,19 @@ import java.util.stream.Collectors;
 final class WriterElection {
 
   /**
-   * If {@code logCount} exceeds this value, each log's segment interval grows in proportion. The
+   * All shared logs together write at most as often as this many at the commit interval. The
    * fleet's segments, marks and deletes then stay below half of S3's write limit per prefix.
    */
-  private static final double FULL_RATE_LOG_COUNT = 1.5;
+  private static final double MAX_FULL_RATE_LOG_COUNT = 1.5;
+
+  /**
+   * Above this many nodes the logs get less, because each further node needs one write per second
+   * for its lease and roll-ups. {@code journal/store-budget.md} has the budget.
+   */
+  private static final int FULL_BUDGET_NODE_COUNT = 400;
+
+  private static final double NODES_PER_FULL_RATE_LOG = 1_000;
+  private static final double MIN_FULL_RATE_LOG_COUNT = 0.6;
 
   /** A large fleet learns of new load slowly, so its size alone sets a minimum number of logs. */
   private static final int MAX_CLIENTS_PER_LOG = 110;
@@ -66,8 +75,29 @@ final class WriterElection {
 
   /** Returns the minimum time between the segments of one shared log. */
   Duration getMinSegmentInterval() {
-    return Duration.ofNanos(
-        (long) (Math.max(1, logCount / FULL_RATE_LOG_COUNT) * commitInterval.toNanos()));
+    double factor = computeIntervalFactor(logCount, 1 + membership.getMembers().size());
+    return Duration.ofNanos((long) (factor * commitInterval.toNanos()));
+  }
+
+  /** Returns the segment interval of each log as a multiple of the commit interval. */
+  static double computeIntervalFactor(int logCount, int nodeCount) {
+    double fullRateLogCount =
+        Math.clamp(
+            MAX_FULL_RATE_LOG_COUNT
+                - (nodeCount - FULL_BUDGET_NODE_COUNT) / NODES_PER_FULL_RATE_LOG,
+            MIN_FULL_RATE_LOG_COUNT,
+            MAX_FULL_RATE_LOG_COUNT);
+    return Math.max(1, logCount / fullRateLogCount);
+  }
+
+  /**
+   * Each log after the third takes twice as many bytes. Segments are then at least twice as far
+   * apart, so a writer uploads each byte half as often.
+   *
+   * @param load the fleet's rate of record bytes, as a multiple of {@code bytesPerSecondPerLog}
+   */
+  static int computeLogCount(double load, int peerCount) {
+    return 1 + Math.max((int) Math.min(load, 1 + load / 2), peerCount / MAX_CLIENTS_PER_LOG);
   }
 
   /** Returns the minimum time between one client's batches. */
@@ -140,10 +170,8 @@ final class WriterElection {
                 .mapToLong(member -> member.getStatus().getLogBytesPerSecond())
                 .sum();
     int requiredCount =
-        1
-            + Math.max(
-                (int) (bytesPerSecond / bytesPerSecondPerLog),
-                membership.getMembers().size() / MAX_CLIENTS_PER_LOG);
+        computeLogCount(
+            (double) bytesPerSecond / bytesPerSecondPerLog, membership.getMembers().size());
     if (requiredCount >= logCount
         || Math.abs(clock.getDateSeconds() - logCountDateSeconds) > SHRINK_DELAY_SECONDS) {
       logCount = requiredCount;

@@ -52,10 +52,14 @@ public final class StorageSubsystem {
     lifecycle.addUnreadyCondition(NodeState.LEASE_LAPSED, () -> !lease.isLive());
 
     Registry registry = context.registry();
-    registry.addStatusFields(
-        status -> status.setLeaseWriteId(lease.getPublishedLease().getWriteId()));
+    registry.addStatusFields(status ->
+        status
+            .setLeaseWriteId(lease.getPublishedLease().getWriteId())
+            .setLeaseExtensionMillis(lease.getPublishedLease().getExtensionMillis()));
     registry.addGauge(
         "lease_age_milliseconds",
         () -> lifecycle.getReportedState() == NodeState.STARTING ? 0 : lease.getAge().toMillis());
+    registry.addGauge(
+        "lease_extension_milliseconds", () -> lease.getPublishedLease().getExtensionMillis());
   }
 }

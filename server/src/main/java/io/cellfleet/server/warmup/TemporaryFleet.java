@@ -54,6 +54,7 @@ final class TemporaryFleet implements AutoCloseable {
           /* checkpointInterval= */ Duration.ofMillis(200),
           Tuning.DEFAULT.sharedLogBytesPerSecond(),
           Tuning.DEFAULT.hotShardRequestRate(),
+          Tuning.DEFAULT.maxSmallFleetSize(),
           Tuning.DEFAULT.messageLimits());
 
   private final Deque<NodeServer> servers = new ArrayDeque<>();

@@ -56,6 +56,7 @@ final class FixtureGenerator {
           /* checkpointInterval= */ Duration.ofHours(1),
           Tuning.DEFAULT.sharedLogBytesPerSecond(),
           Tuning.DEFAULT.hotShardRequestRate(),
+          Tuning.DEFAULT.maxSmallFleetSize(),
           Tuning.DEFAULT.messageLimits());
 
   /** Long enough for balancing, a roll-up and the truncation of the logs. */

@@ -22,6 +22,7 @@ public enum Choice {
   ONLY_SLOW_CELL,
   ONLY_ZOMBIE,
   POSTPONED_FINALIZATION,
+  LARGE_FLEET_RULES,
 
   // Finalization
   DELAYED_LEASE_UPGRADE,

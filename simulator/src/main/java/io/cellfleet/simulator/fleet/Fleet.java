@@ -7,6 +7,7 @@ import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
 import io.cellfleet.simulator.environment.CellCode;
 import io.cellfleet.simulator.environment.EventLoop;
 import io.cellfleet.simulator.environment.Host;
@@ -82,6 +83,13 @@ public final class Fleet {
             scenario.tuning(),
             /* postponesFinalization= */ !scenario.startsFinalized());
     addressCount = fleetIndex * ADDRESSES_PER_FLEET;
+  }
+
+  /** Returns the longest extension that a lease of this fleet can have. */
+  public long getMaxLeaseExtensionNanos() {
+    return scenario.tuning().maxSmallFleetSize() < Scenario.MAX_NODE_COUNT
+        ? LeaseKeeper.EXTENSION_MILLIS * Nanos.MILLISECOND
+        : 0;
   }
 
   /** Returns an empty fleet with its own zone and the bucket of {@code other}, in this network. */

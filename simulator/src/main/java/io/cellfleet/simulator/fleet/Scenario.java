@@ -192,6 +192,9 @@ public record Scenario(
         Duration.ofMillis(random.nextLogUniform(200, 30_000)),
         random.nextLogUniform(256, 64 << 10),
         /* hotShardRequestRate= */ maxShardCells,
+        random.drawChoice(Choice.LARGE_FLEET_RULES, 0.2)
+            ? random.nextInt(1, 4)
+            : Tuning.DEFAULT.maxSmallFleetSize(),
         messageLimits);
   }
 

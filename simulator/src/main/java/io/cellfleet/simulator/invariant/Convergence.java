@@ -48,7 +48,7 @@ public final class Convergence {
 
   /**
    * The 10 s start once each node has a lease. Readiness would be too late a start, because it
-   * waits for the restore.
+   * waits for the restore. The lease of a lost machine expires later by its extension.
    */
   public void waitUntilFleetServes(Operation.Kind kind) {
     long startNanos = queue.getNowNanos();
@@ -65,7 +65,8 @@ public final class Convergence {
 
   private void waitUntilCellsAreServed(Operation.Kind kind) {
     Set<CellName> pendingCells = clients.probeCells(kind, fleet::getServingProcesses);
-    if (!queue.runUntil(pendingCells::isEmpty, SERVICE_TIMEOUT_NANOS)) {
+    if (!queue.runUntil(
+        pendingCells::isEmpty, SERVICE_TIMEOUT_NANOS + fleet.getMaxLeaseExtensionNanos())) {
       throw new InvariantViolation(
           getClass(), "a " + kind + " is not served within 10 s", "cells=" + pendingCells);
     }

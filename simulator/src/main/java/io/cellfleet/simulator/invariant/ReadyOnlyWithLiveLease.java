@@ -1,7 +1,10 @@
 package io.cellfleet.simulator.invariant;
 
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.simulator.environment.EventQueue;
 import io.cellfleet.simulator.environment.FaultKind.Category;
 import io.cellfleet.simulator.environment.Nanos;
@@ -13,13 +16,19 @@ import java.util.Map;
 
 /**
  * A node is ready only if it is not draining, its incarnation has written its lease and, unless its
- * clock is wrong, the last such write is within the lease's time to live.
+ * clock is wrong, the last such write is within the time to live that it declares.
  */
 public final class ReadyOnlyWithLiveLease implements FleetInvariant {
   private static final long LEASE_TTL_NANOS = 3 * Nanos.SECOND;
 
+  /**
+   * @param ttlNanos counts from {@code nanos}. It also covers the previous version, because the
+   *     node may not have the response to this one yet.
+   */
+  private record Renewal(long nanos, long ttlNanos) {}
+
   private final EventQueue queue;
-  private final Map<String, Long> renewalNanosByIncarnation = new HashMap<>();
+  private final Map<String, Renewal> renewalsByIncarnation = new HashMap<>();
 
   public ReadyOnlyWithLiveLease(EventQueue queue) {
     this.queue = queue;
@@ -27,19 +36,28 @@ public final class ReadyOnlyWithLiveLease implements FleetInvariant {
 
   @Override
   public void checkStoreRequest(NodeProcess process, StoreRequest request, StoreResult result) {
-    String key =
-        switch (request) {
-          case StoreRequest.Create create -> create.key();
-          case StoreRequest.Replace replace -> replace.key();
-          default -> "";
-        };
-    if (result instanceof StoreResult.Stored && key.startsWith("leases/")) {
-      process
-          .getIncarnation()
-          .filter(key::contains)
-          .ifPresent(
-              incarnation -> renewalNanosByIncarnation.put(incarnation, queue.getNowNanos()));
+    if (result instanceof StoreResult.Stored) {
+      switch (request) {
+        case StoreRequest.Create create -> recordWrite(process, create.key(), create.body());
+        case StoreRequest.Replace replace -> recordWrite(process, replace.key(), replace.body());
+        default -> {}
+      }
     }
+  }
+
+  private void recordWrite(NodeProcess process, String key, ByteString body) {
+    if (!key.startsWith("leases/") || process.getIncarnation().filter(key::contains).isEmpty()) {
+      return;
+    }
+    Lease lease = Frames.decode(key, body, Lease.parser());
+    long nowNanos = queue.getNowNanos();
+    renewalsByIncarnation.merge(
+        lease.getIncarnation(),
+        new Renewal(nowNanos, LEASE_TTL_NANOS + lease.getExtensionMillis() * Nanos.MILLISECOND),
+        (previous, next) ->
+            new Renewal(
+                nowNanos,
+                Math.max(next.ttlNanos(), previous.nanos() + previous.ttlNanos() - nowNanos)));
   }
 
   @Override
@@ -50,18 +68,18 @@ public final class ReadyOnlyWithLiveLease implements FleetInvariant {
     if (process.getPhase() != NodeProcess.Phase.SERVING) {
       throw new InvariantViolation(getClass(), "ready while draining", "process=" + process);
     }
-    long renewalNanos =
+    Renewal renewal =
         process
             .getIncarnation()
-            .map(renewalNanosByIncarnation::get)
+            .map(renewalsByIncarnation::get)
             .orElseThrow(() ->
                 new InvariantViolation(getClass(), "ready without a lease", "process=" + process));
-    if (queue.getNowNanos() - renewalNanos > LEASE_TTL_NANOS
-        && process.getFaults().getHealthyNanos(Category.CLOCK) > LEASE_TTL_NANOS) {
+    if (queue.getNowNanos() - renewal.nanos() > renewal.ttlNanos()
+        && process.getFaults().getHealthyNanos(Category.CLOCK) > renewal.ttlNanos()) {
       throw new InvariantViolation(
           getClass(),
           "ready with an expired lease",
-          "process=" + process + " lastRenewal=" + Nanos.formatSeconds(renewalNanos));
+          "process=" + process + " lastRenewal=" + Nanos.formatSeconds(renewal.nanos()));
     }
   }
 }

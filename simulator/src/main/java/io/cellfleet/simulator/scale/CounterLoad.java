@@ -140,6 +140,7 @@ final class CounterLoad {
             .setId("c" + cellIndex)
             .setMethod(increment ? "increment" : "get")
             .setCommand(increment)
+            .setIdempotencyKey(increment ? Long.toHexString(random.nextLong()) : "")
             .build();
     entry
         .get()

@@ -14,7 +14,7 @@ final class ScaleOptions {
   @Option(
       names = "--rate",
       description =
-          "Requests/s per initial node, half of them writes. The byte rate per shared log is scaled by RATE/500, so that the fleet has as many logs as at 500.")
+          "Requests/s per initial node, half of them writes. The byte thresholds of shared logs, checkpoints and key files are scaled by RATE/500, so that the fleet writes to the store as often as at 500.")
   int requestRate = 20;
 
   @Option(names = "--cells", description = "Cells per initial node.")
@@ -79,12 +79,13 @@ final class ScaleOptions {
         defaults.maxShardCells(),
         defaults.maxShardBytes(),
         defaults.maxCellBytes(),
-        defaults.blockBytes(),
+        defaults.blockBytes() / FULL_REQUEST_RATE * requestRate,
         defaults.largeRecordBytes(),
-        defaults.checkpointBytes(),
+        defaults.checkpointBytes() * requestRate / FULL_REQUEST_RATE,
         defaults.checkpointInterval(),
         defaults.sharedLogBytesPerSecond() * requestRate / FULL_REQUEST_RATE,
         defaults.hotShardRequestRate(),
+        defaults.maxSmallFleetSize(),
         defaults.messageLimits());
   }
 }

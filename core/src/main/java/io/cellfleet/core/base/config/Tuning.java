@@ -15,9 +15,10 @@ import java.time.Duration;
  * @param checkpointBytes a shard with more uncheckpointed bytes is checkpointed at once
  * @param checkpointInterval the age of its oldest uncheckpointed record at which a shard is
  *     checkpointed
- * @param sharedLogBytesPerSecond the fleet has one shared log for each such rate of record bytes;
- *     overlap writes each byte about twenty times
+ * @param sharedLogBytesPerSecond the fleet has one shared log for each such rate of record bytes,
+ *     and from the fourth log on for twice that; overlap writes each byte about twenty times
  * @param hotShardRequestRate the requests per second from which a shard is placed by its load
+ * @param maxSmallFleetSize a fleet with more nodes extends its leases, and has a directory
  */
 public record Tuning(
     int shardsPerNode,
@@ -30,6 +31,7 @@ public record Tuning(
     Duration checkpointInterval,
     long sharedLogBytesPerSecond,
     long hotShardRequestRate,
+    int maxSmallFleetSize,
     MessageLimits messageLimits) {
   public static final Tuning DEFAULT =
       new Tuning(
@@ -43,6 +45,7 @@ public record Tuning(
           Duration.ofSeconds(30),
           4 << 20,
           800,
+          200,
           MessageLimits.DEFAULT);
 
   /**

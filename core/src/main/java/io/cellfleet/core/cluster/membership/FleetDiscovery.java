@@ -34,8 +34,10 @@ import java.util.function.Supplier;
  * <p>Not thread-safe. The node's event loop owns the instance.
  */
 public final class FleetDiscovery {
-  /** A fleet of up to this many peers needs no directory. */
-  private static final int FIRST_READ_COUNT = 8;
+  private static final int MAX_FIRST_READ_COUNT = 8;
+
+  /** A node stops waiting for a directory after this many answers in a row without a new lease. */
+  private static final int MAX_EMPTY_ANSWER_COUNT = 4;
 
   /** The directory answers with the leases that it has read by then. */
   private static final Duration READ_TIMEOUT = Duration.ofMillis(500);
@@ -58,6 +60,10 @@ public final class FleetDiscovery {
   private final Membership membership;
   private final PeerClient peers;
   private final StatusExchange statuses;
+
+  /** A fleet of up to this many peers needs no directory. */
+  private final int firstReadCount;
+
   private final CoalescingTask lookupTask;
   private final WeightedSemaphore bulkLimiter = new WeightedSemaphore(MAX_BULK_READ_COUNT);
   private final Map<String, CompletableFuture<Void>> bulkReads = new HashMap<>();
@@ -72,7 +78,9 @@ public final class FleetDiscovery {
       Bucket bucket,
       Membership membership,
       PeerClient peers,
-      StatusExchange statuses) {
+      StatusExchange statuses,
+      int maxSmallFleetSize) {
+    this.firstReadCount = Math.min(MAX_FIRST_READ_COUNT, maxSmallFleetSize);
     this.bucket = bucket;
     this.scope = scope;
     this.membership = membership;
@@ -83,7 +91,7 @@ public final class FleetDiscovery {
 
   /** Learns the leases of all {@code incarnations} that have a readable one. */
   public CompletableFuture<Void> discoverIncarnations(List<String> incarnations) {
-    return runRound(selectUnknown(incarnations.stream().sorted().toList()), FIRST_READ_COUNT);
+    return runRound(selectUnknown(incarnations.stream().sorted().toList()), firstReadCount);
   }
 
   /** Learns the lease of a node that has called this one, if that lease is in the bucket. */
@@ -160,11 +168,11 @@ public final class FleetDiscovery {
     List<String> remaining = unknown.subList(readCount, unknown.size());
     return Futures.runAll(first, membership::discoverIncarnation)
         .thenCompose(_ -> findDirectory().isPresent() ? completedFuture(null) : contactCandidates())
-        .thenCompose(_ -> queryDirectory(this::findDirectory, remaining))
+        .thenCompose(_ -> queryDirectory(this::findDirectory, remaining, 0))
         .thenCompose(_ ->
             runRound(
                 selectUnknown(remaining),
-                bucket.isReadThrottled() ? FIRST_READ_COUNT : 2 * readCount));
+                bucket.isReadThrottled() ? firstReadCount : 2 * readCount));
   }
 
   /**
@@ -210,7 +218,7 @@ public final class FleetDiscovery {
     pendingCallers = new LinkedHashSet<>();
     nextLookup = new CompletableFuture<>();
     scope.spawn(
-        queryDirectory(this::findLowerDirectory, callers).thenRun(() -> lookup.complete(null)));
+        queryDirectory(this::findLowerDirectory, callers, 0).thenRun(() -> lookup.complete(null)));
   }
 
   private static boolean isCandidate(Member member) {
@@ -228,7 +236,7 @@ public final class FleetDiscovery {
    */
   public Optional<Member> findLowerDirectory() {
     return findDirectory()
-        .filter(_ -> membership.getMembers().size() > FIRST_READ_COUNT)
+        .filter(_ -> membership.getMembers().size() > firstReadCount)
         .filter(member -> member.getIncarnation().compareTo(membership.getOwnIncarnation()) < 0);
   }
 
@@ -236,10 +244,10 @@ public final class FleetDiscovery {
    * Asks for the unknown leases of {@code incarnations}, for as long as the directory reads them.
    */
   private CompletableFuture<Void> queryDirectory(
-      Supplier<Optional<Member>> finder, List<String> incarnations) {
+      Supplier<Optional<Member>> finder, List<String> incarnations, int emptyAnswerCount) {
     List<String> unknown = selectUnknown(incarnations);
     Optional<Member> directory = finder.get();
-    if (directory.isEmpty() || unknown.isEmpty()) {
+    if (directory.isEmpty() || unknown.isEmpty() || emptyAnswerCount >= MAX_EMPTY_ANSWER_COUNT) {
       return completedFuture(null);
     }
     LeaseQuery.Builder query =
@@ -249,7 +257,10 @@ public final class FleetDiscovery {
         .thenCompose(response -> {
           addLeases(response.getLeases());
           return response.getLeases().getIncomplete()
-              ? queryDirectory(finder, unknown)
+              ? queryDirectory(
+                  finder,
+                  unknown,
+                  response.getLeases().getLeasesCount() > 0 ? 0 : emptyAnswerCount + 1)
               : completedFuture(null);
         });
   }

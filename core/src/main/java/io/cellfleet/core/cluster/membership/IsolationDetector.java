@@ -88,6 +88,11 @@ public final class IsolationDetector {
         && unreachable.stream().anyMatch(member -> member.getReachablePeerCount() > reachableCount);
   }
 
+  /** Returns whether this node reaches at least half of its peers. */
+  public boolean reachesMajority() {
+    return 2 * countReachablePeers() >= membership.getMembers().size();
+  }
+
   private int countReachablePeers() {
     return membership.listMembers(Member::isConnected).size();
   }
@@ -100,7 +105,7 @@ public final class IsolationDetector {
     recordLeaseVersions();
     isolated =
         scope.hasElapsed(
-            connectedNanos, hasLiveConnectedPeer() ? MIN_CONFIRMED_DURATION : MIN_DURATION);
+            connectedNanos, hasLiveConnectedPeer() ? MIN_CONFIRMED_DURATION : computeMinDuration());
     if (isolated) {
       isolationDateSeconds = clock.getDateSeconds();
     }
@@ -110,6 +115,19 @@ public final class IsolationDetector {
     var _ =
         lease.updateLease(
             draft -> draft.setReachablePeerCount(publishedCount).setIsolated(isolated));
+    // The other side of a partition must read the new count well within MIN_DURATION.
+    if (lease.isExtended() && !reachesMajority()) {
+      var _ = lease.updateLeaseNow(_ -> {});
+    }
+  }
+
+  /** The lease of a dead peer expires later by its extension. */
+  private Duration computeMinDuration() {
+    return MIN_DURATION.plusMillis(
+        membership.getMembers().stream()
+            .mapToInt(member -> member.getLease().getExtensionMillis())
+            .max()
+            .orElse(0));
   }
 
   private void recordLeaseVersions() {

@@ -365,7 +365,10 @@ public final class Membership {
       member.status = status;
       member.introductionKey = status.getIntroductionKey();
       statusListeners.forEach(listener -> listener.accept(member));
-      member.stalled = scope.hasElapsed(member.renewalSeenNanos, LeaseKeeper.OVERDUE_AGE);
+      member.stalled =
+          scope.hasElapsed(
+              member.renewalSeenNanos,
+              LeaseKeeper.OVERDUE_AGE.plusMillis(status.getLeaseExtensionMillis()));
       if (member.stalled) {
         notifyListeners(member.getIncarnation());
       }

@@ -344,7 +344,7 @@ public final class FailureDetector {
     }
     return switch (lease.value().getState()) {
       case LIVE ->
-          confirmFailure(watch)
+          confirmFailure(watch, lease.value())
               .thenCompose(reason ->
                   reason.isPresent()
                       ? recovery.fenceAndRecover(lease, reason.get())
@@ -380,7 +380,7 @@ public final class FailureDetector {
   }
 
   /** Returns the reason to fence the suspect now, if there is one. */
-  private CompletableFuture<Optional<String>> confirmFailure(Watch watch) {
+  private CompletableFuture<Optional<String>> confirmFailure(Watch watch, Lease lease) {
     if (recovery.isSaturated()) {
       return completedFuture(Optional.empty());
     }
@@ -396,7 +396,8 @@ public final class FailureDetector {
       return completedFuture(Optional.of("this node has succeeded it"));
     }
     if (ownLease.isRenewingPromptly()
-        && watch.sinceChange.hasElapsed(computeExpiryDelay(suspect))) {
+        && watch.sinceChange.hasElapsed(
+            computeExpiryDelay(suspect).plusMillis(lease.getExtensionMillis()))) {
       return completedFuture(Optional.of("its lease has expired"));
     }
     List<Member> others = membership.listMembers(Member::isReachable);

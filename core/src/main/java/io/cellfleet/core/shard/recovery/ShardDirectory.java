@@ -27,6 +27,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardDirectory {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(4);
+
+  /**
+   * The listing of a large fleet can outlast a query while the store throttles. If each node then
+   * listed the shards itself, all listings would be slower still.
+   */
+  private static final int MAX_QUERY_COUNT = 4;
+
   private static final Duration LISTING_TTL = Duration.ofSeconds(10);
 
   private final TaskScope scope;
@@ -51,10 +58,7 @@ public final class ShardDirectory {
 
   /** Adds all shards to the route table. */
   public CompletableFuture<Void> discoverShards() {
-    return discovery
-        .findLowerDirectory()
-        .map(this::queryDirectory)
-        .orElseGet(this::listShards)
+    return fetchShards(MAX_QUERY_COUNT)
         .thenAccept(
             list -> list.getShardsList().forEach(bits -> routes.addShard(new ShardId(bits))));
   }
@@ -75,12 +79,20 @@ public final class ShardDirectory {
     return listing;
   }
 
-  private CompletableFuture<ShardList> queryDirectory(Member directory) {
+  private CompletableFuture<ShardList> fetchShards(int remainingQueryCount) {
+    return discovery
+        .findLowerDirectory()
+        .filter(_ -> remainingQueryCount > 0)
+        .map(directory -> queryDirectory(directory, remainingQueryCount))
+        .orElseGet(this::listShards);
+  }
+
+  private CompletableFuture<ShardList> queryDirectory(Member directory, int remainingQueryCount) {
     return peers
         .sendRequest(directory, PeerRequest.newBuilder().setListShards(true), QUERY_TIMEOUT)
         .thenCompose(reply ->
             reply.response().hasShards()
                 ? completedFuture(reply.response().getShards())
-                : listShards());
+                : fetchShards(remainingQueryCount - 1));
   }
 }

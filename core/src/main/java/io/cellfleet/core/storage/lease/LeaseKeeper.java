@@ -15,6 +15,7 @@ import io.cellfleet.core.storage.bucket.Versioned;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,15 +24,23 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>At most one write is in flight. A change to the lease travels with the next renewal, and is
  * known to every future recoverer once its future completes.
+ *
+ * <p>In a large fleet, each version of the lease can declare an extension. That is added to the
+ * time until the next renewal, and to every limit on that version's age. Its node and its observers
+ * thus need no agreement on the fleet's size, and a renewal has as much time for the store as
+ * without it.
  */
 public final class LeaseKeeper {
-  /** Observers may fence a lease that they have seen unchanged for this long. */
+  /** Observers may fence a lease that they have seen unchanged for this long plus its extension. */
   public static final Duration TTL = Duration.ofSeconds(3);
 
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
 
-  /** A healthy node never leaves its lease unchanged for this long. */
+  /** A healthy node never leaves its lease unchanged for this long plus its extension. */
   public static final Duration OVERDUE_AGE = Duration.ofSeconds(2);
+
+  /** A fleet of 1,000 nodes then writes 250 leases per second, each with one roll-up. */
+  public static final int EXTENSION_MILLIS = 3_000;
 
   private final TaskScope scope;
   private final LeaseStore leases;
@@ -52,6 +61,8 @@ public final class LeaseKeeper {
   private CompletableFuture<Void> writeInFlight = completedFuture(null);
   private long slowRenewalNanos;
   private boolean urgent;
+  private long renewalDueNanos;
+  private BooleanSupplier extensionCondition = () -> false;
 
   /** Null while a write is in flight, before the first write and after the last. */
   private Scheduler.@Nullable Timer renewalTimer;
@@ -71,6 +82,20 @@ public final class LeaseKeeper {
     CompletableFuture<Void> created = nextWrite;
     writeDraft();
     return created.thenCompose(_ -> leases.createMarker(incarnation));
+  }
+
+  /** Extends each later version of the lease at whose write {@code condition} is true. */
+  public void setExtensionCondition(BooleanSupplier condition) {
+    extensionCondition = condition;
+  }
+
+  public boolean isExtended() {
+    return published.getExtensionMillis() > 0;
+  }
+
+  /** Returns the time until the next periodic renewal starts, or 0 if it has started. */
+  public Duration getRenewalDelay() {
+    return Duration.ofNanos(Math.max(0, renewalDueNanos - scope.readNanos()));
   }
 
   public String getIncarnation() {
@@ -126,8 +151,10 @@ public final class LeaseKeeper {
     return Duration.ofNanos(scope.readNanos() - renewalStartNanos);
   }
 
+  /** Returns whether the lease's age is below {@code duration} plus its extension. */
   public boolean isRenewedWithin(Duration duration) {
-    return !scope.hasElapsed(renewalStartNanos, duration);
+    return !scope.hasElapsed(
+        renewalStartNanos, duration.plusMillis(published.getExtensionMillis()));
   }
 
   /** Returns whether no renewal has been slow or overdue within the last TTL. */
@@ -179,6 +206,7 @@ public final class LeaseKeeper {
             && draft.getWrittenLogsCount() == published.getWrittenLogsCount())) {
       draft.setLogChangeCount(published.getLogChangeCount() + 1);
     }
+    draft.setExtensionMillis(isExtensionAllowed() ? EXTENSION_MILLIS : 0);
     long startNanos = scope.readNanos();
     long startDateSeconds = leases.getDateSeconds();
     CompletableFuture<Void> write =
@@ -189,7 +217,7 @@ public final class LeaseKeeper {
                 endIncarnation.accept("its lease is " + result.current().value().getState());
                 return;
               }
-              if (etag != null && scope.hasElapsed(renewalStartNanos, OVERDUE_AGE)) {
+              if (etag != null && !isRenewedWithin(OVERDUE_AGE)) {
                 slowRenewalNanos = scope.readNanos();
               }
               // Only reads wait for this: the logs of a recovered incarnation refuse its writes.
@@ -200,15 +228,55 @@ public final class LeaseKeeper {
               if (published.getState() == LeaseState.LIVE) {
                 renewalStartNanos = startNanos;
                 renewalDateSeconds = startDateSeconds;
-                renewalTimer =
-                    scope.scheduleAfter(
-                        startNanos,
-                        urgent ? Duration.ZERO : scope.addJitter(RENEWAL_INTERVAL),
-                        this::writeDraft);
+                scheduleRenewal();
               }
               written.complete(null);
             });
     scope.spawn(endOnCorruption(write));
+  }
+
+  /**
+   * Release 60a4fa4 would ignore the extension. The writer of a busy log gets none, because it can
+   * delete segments only after its lease has published their floor.
+   */
+  private boolean isExtensionAllowed() {
+    return isFleetFinalized()
+        && draft.getWrittenLogsList().equals(published.getWrittenLogsList())
+        && extensionCondition.getAsBoolean();
+  }
+
+  private void scheduleRenewal() {
+    Duration interval =
+        urgent
+            ? Duration.ZERO
+            : scope.addJitter(RENEWAL_INTERVAL).plusMillis(published.getExtensionMillis());
+    renewalDueNanos = renewalStartNanos + interval.toNanos();
+    renewalTimer = scope.scheduleAfter(renewalStartNanos, interval, this::writeDraft);
+    if (isExtended() && !urgent) {
+      long renewalCount = draft.getRenewalCount();
+      scope.scheduleAfter(
+          renewalStartNanos, interval.dividedBy(2), () -> readUnlessRenewed(renewalCount));
+    }
+  }
+
+  /**
+   * An idle node may send no other request between two renewals. Its store date would then become
+   * stale, which delays the next request until the renewal.
+   */
+  private void readUnlessRenewed(long renewalCount) {
+    if (draft.getRenewalCount() != renewalCount) {
+      return;
+    }
+    CompletableFuture<Void> read =
+        leases
+            .readLease(incarnation, Priority.DISCOVERY)
+            .thenAccept(current -> {
+              if (current.value().getState() != LeaseState.LIVE) {
+                handleFenced(current.value());
+              }
+            });
+    // The next renewal either repairs a damaged lease or ends the incarnation.
+    scope.spawn(CorruptObjectException.handleWith(read, _ -> {}));
   }
 
   private void markIfAdvanced(Lease lease) {
@@ -223,12 +291,13 @@ public final class LeaseKeeper {
 
   /**
    * Completes unless {@code current}, which the store has just returned, has been recovered and
-   * then put back with its ETag. That takes an expiry, which after a suspension only the store's
-   * date shows.
+   * then put back with its ETag. That is checked once the lease is older than {@link #TTL}, which
+   * after a suspension only the store's date shows. An extension does not postpone the check.
    */
   CompletableFuture<Void> verifyIfExpired(Versioned<Lease> current) {
     if (etag != null
-        && (!isLive() || leases.getDateSeconds() > renewalDateSeconds + TTL.toSeconds())) {
+        && (scope.hasElapsed(renewalStartNanos, TTL)
+            || leases.getDateSeconds() > renewalDateSeconds + TTL.toSeconds())) {
       verification =
           Futures.discardResult(
               leases.verifyVersion(incarnation, completedFuture(current), Priority.OWNERSHIP));

@@ -93,8 +93,9 @@ public final class LeaseStore {
    * The leases of a fleet that has crashed are live too, until a new node fences them.
    */
   public CompletableFuture<List<Lease>> findRenewedLeases(List<Lease> liveLeases) {
+    int extensionMillis = liveLeases.stream().mapToInt(Lease::getExtensionMillis).max().orElse(0);
     return scope
-        .sleep(LeaseKeeper.TTL)
+        .sleep(LeaseKeeper.TTL.plusMillis(extensionMillis))
         .thenCompose(_ -> readLiveLeases(Lists.transform(liveLeases, Lease::getIncarnation)))
         .thenApply(
             current -> current.stream().filter(lease -> !liveLeases.contains(lease)).toList());

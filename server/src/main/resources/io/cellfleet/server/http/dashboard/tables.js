@@ -7,7 +7,7 @@ import { lookUpCell } from "./lookup.js";
 const MAX_NODE_ROWS = 100;
 const MAX_MOVE_ROWS = 100;
 const MAX_HOT_CELL_ROWS = 8;
-/** A lease is renewed every second, and may be fenced after three. */
+/** A lease is renewed every second, and may be fenced after three. Its extension adds to both. */
 const LATE_RENEWAL_MS = 2000;
 const STATE_CLASSES = { ready: "ok", starting: "warning", draining: "warning", drained: "warning", stopped: "warning" };
 const SEVERITY_ORDER = ["error", "warning", "ok"];
@@ -51,8 +51,10 @@ function renderMemory(fraction, node) {
   return createElement("span", "", formatBytes(node.residentBytes), meter);
 }
 
-const renderLeaseAge = (millis) =>
-  createElement("span", millis > LATE_RENEWAL_MS ? "badge error" : "", `${(millis / 1000).toFixed(1)} s`);
+function renderLeaseAge(millis, node) {
+  const isLate = millis > LATE_RENEWAL_MS + (node.gauges.lease_extension_milliseconds || 0);
+  return createElement("span", isLate ? "badge error" : "", `${(millis / 1000).toFixed(1)} s`);
+}
 
 const NODE_COLUMNS = [
   createColumn("Node", (node) => node.nodeId),
