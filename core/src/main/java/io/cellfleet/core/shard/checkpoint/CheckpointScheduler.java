@@ -20,9 +20,11 @@ import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -46,8 +48,12 @@ final class CheckpointScheduler {
   /** A shard splits if it gets this many requests per second for ten seconds. */
   private static final long HOT_REQUEST_RATE = 5_000;
 
-  /** When a shard's oldest uncheckpointed change was noticed, and how long it may stay so. */
-  private record DirtyPeriod(long startNanos, Duration length) {}
+  /**
+   * When a shard's oldest uncheckpointed change was noticed, and how long it may stay so.
+   *
+   * @param fraction shortens {@code length}, and each longer interval that applies in its place
+   */
+  private record DirtyPeriod(long startNanos, Duration length, double fraction) {}
 
   private final TaskScope scope;
   private final Tuning tuning;
@@ -69,6 +75,9 @@ final class CheckpointScheduler {
   private final long logTargetBytes;
 
   private final Map<Shard, DirtyPeriod> dirtyPeriods = new LinkedHashMap<>();
+
+  /** The shards that have had a dirty period on this node. */
+  private final Set<Shard> knownShards = new HashSet<>();
 
   private int runningCount;
   private long splitNanos;
@@ -117,6 +126,7 @@ final class CheckpointScheduler {
       return;
     }
     dirtyPeriods.keySet().removeIf(shard -> !shards.contains(shard));
+    knownShards.removeIf(shard -> !shards.contains(shard));
     List<Shard> idleShards = new ArrayList<>(shards.listShards());
     idleShards.removeIf(Shard::isBusy);
     startDirtyPeriods(idleShards);
@@ -174,9 +184,28 @@ final class CheckpointScheduler {
       if (shard.getUncheckpointedBytes() == 0 && !checkpointer.isMaintenanceDue(shard)) {
         dirtyPeriods.remove(shard);
       } else if (!dirtyPeriods.containsKey(shard)) {
-        dirtyPeriods.put(shard, new DirtyPeriod(scope.readNanos(), scope.addJitter(interval)));
+        double fraction = knownShards.add(shard) ? drawFirstFraction(interval) : 1;
+        dirtyPeriods.put(
+            shard, new DirtyPeriod(scope.readNanos(), scope.addJitter(interval), fraction));
       }
     }
+  }
+
+  /**
+   * After a restart of the fleet, all shards change at once. If the interval had to be lengthened
+   * for their number, their checkpoints would exceed the store's limit unless they are spread over
+   * it.
+   */
+  private double drawFirstFraction(Duration interval) {
+    boolean isLengthened =
+        Comparators.max(interval, computeIntervalByShards()).compareTo(tuning.checkpointInterval())
+            > 0;
+    return isLengthened ? scope.getRandom().nextDouble() : 1;
+  }
+
+  private boolean hasElapsed(DirtyPeriod period, Duration interval) {
+    return scope.hasElapsed(
+        period.startNanos(), Duration.ofNanos((long) (period.fraction() * interval.toNanos())));
   }
 
   /**
@@ -198,9 +227,9 @@ final class CheckpointScheduler {
     return shard.getUncheckpointedBytes() >= tuning.checkpointBytes()
         || checkpointer.isMaintenanceUrgent(shard)
         || commitLog.countBytesFrom(shard.getFirstUncheckpointedSequence()) >= logTargetBytes
-        || (scope.hasElapsed(period.startNanos(), period.length())
-            && (scope.hasElapsed(
-                    period.startNanos(),
+        || (hasElapsed(period, period.length())
+            && (hasElapsed(
+                    period,
                     Comparators.max(intervalByShards, bucket.stretchInterval(period.length())))
                 || hasDeadline(shard)));
   }
