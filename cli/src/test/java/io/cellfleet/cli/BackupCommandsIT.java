@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Runs {@code backup} and the commands that read its result against real node processes. */
@@ -58,11 +60,16 @@ class BackupCommandsIT {
     assertThat(countNotes("large")).isEqualTo(12);
   }
 
-  @Test
-  void restoresOnlyChosenCellsFromBackupOfRunningFleet() {
-    runSuccessfully("backup", "--incremental", "--to", COPY_URL);
-    addNote("a2", "updated");
-    runSuccessfully("backup", "--incremental", "--to", COPY_URL);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresOnlyChosenCellsFromBackupOfRunningFleet(boolean isIncremental) {
+    if (isIncremental) {
+      runSuccessfully("backup", "--incremental", "--to", COPY_URL);
+      addNote("a2", "updated");
+      runSuccessfully("backup", "--incremental", "--to", COPY_URL);
+    } else {
+      runSuccessfully("backup", "--to", COPY_URL);
+    }
     List.of("a1", "b1", "large").forEach(id -> addNote(id, "wrong"));
 
     assertThat(
@@ -73,7 +80,16 @@ class BackupCommandsIT {
     runSuccessfully("restore", "--from", COPY_URL, "notebook/large");
 
     assertThat(exportLatestNotes())
-        .isEqualTo(Map.of("a1", "original", "a2", "updated", "b1", "wrong", "large", LARGE_TEXT));
+        .isEqualTo(
+            Map.of(
+                "a1",
+                "original",
+                "a2",
+                isIncremental ? "updated" : "original",
+                "b1",
+                "wrong",
+                "large",
+                LARGE_TEXT));
     assertThat(countNotes("large")).isEqualTo(12);
     assertThat(fleet.runCommand("restore", "--from", COPY_URL, "notebook/absent").stderr())
         .contains("has no cell notebook/absent");

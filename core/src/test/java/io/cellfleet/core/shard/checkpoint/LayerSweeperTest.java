@@ -32,11 +32,15 @@ class LayerSweeperTest {
   void erasesLayerThatArrivesAgainAfterItsDeletion() {
     Map.Entry<String, ByteString> layer = writeLayer();
     // The fourth run starts a merge.
-    for (int runCount = 1; runCount < 4; runCount++) {
-      writeCell();
+    writeCell();
+    writeCell();
+    assertThat(owner.sendRequest(buildCommand("id")).hasReply()).isTrue();
+    for (int seconds = 0; isListed(layer.getKey()); seconds++) {
+      assertThat(seconds).as("the intervals of a flush and of a publication").isLessThan(75);
+      fleet.runSeconds(1);
     }
-    fleet.runSeconds(30);
-    assertThat(objects).doesNotContainKey(layer.getKey());
+    fleet.runSeconds(10);
+    assertThat(objects.subMap("layers/", "layers0")).hasSize(1).doesNotContainKey(layer.getKey());
 
     objects.put(layer.getKey(), layer.getValue());
     fleet.runSeconds(6 * 60);
@@ -113,6 +117,11 @@ class LayerSweeperTest {
     fleet.runSeconds(15 * 60);
 
     assertThat(objects).containsKey(claimedKey);
+  }
+
+  private boolean isListed(String key) {
+    return objects.subMap("shards/", "shards0").values().stream()
+        .anyMatch(record -> record.toStringUtf8().contains(key));
   }
 
   private void writeCell() {

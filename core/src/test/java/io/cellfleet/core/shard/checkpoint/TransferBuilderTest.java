@@ -93,8 +93,9 @@ class TransferBuilderTest {
 
     var transfer = environment.loop.awaitResult(startTransfer(List.of(first, second, deletion)));
 
-    long periodEndSeconds = transfer.getPurgeDatesSeconds(0);
-    assertThat(periodEndSeconds).isBetween(nowSeconds + 1, nowSeconds + 300);
+    long offsetSeconds = 180; // The offset of this shard's periods.
+    long periodEndSeconds =
+        (Math.floorDiv(nowSeconds - offsetSeconds, 300) + 1) * 300 + offsetSeconds;
     assertThat(transfer.getPurgeDatesSecondsList())
         .containsExactly(periodEndSeconds, periodEndSeconds + 3_000, periodEndSeconds + 90_000);
   }
