@@ -47,6 +47,9 @@ public final class TestEnvironment {
   /** Whether the nodes that are created from now on keep a new bucket in format 1. */
   public boolean postponesFinalization;
 
+  /** The thresholds of the nodes that are created from now on. */
+  public Tuning tuning = Tuning.DEFAULT;
+
   public Function<CellRequest, ExecutionResult> cellMethod = TestEnvironment::storeArgument;
 
   public TestEnvironment(long seed) {
@@ -72,7 +75,7 @@ public final class TestEnvironment {
   public FleetNode startNode(long memoryLimitBytes, CellExecutor executor) {
     var node =
         new FleetNode(
-            createConfig("node", memoryLimitBytes, "v1", postponesFinalization),
+            createConfig("node", memoryLimitBytes, "v1", postponesFinalization, tuning),
             new NodeEnvironment(
                 services.clock(),
                 services.scheduler(),
@@ -92,7 +95,12 @@ public final class TestEnvironment {
 
   public static NodeConfig createConfig(String nodeId, long memoryLimitBytes, String... cellTypes) {
     return createConfig(
-        nodeId, memoryLimitBytes, "v1", /* postponesFinalization= */ false, cellTypes);
+        nodeId,
+        memoryLimitBytes,
+        "v1",
+        /* postponesFinalization= */ false,
+        Tuning.DEFAULT,
+        cellTypes);
   }
 
   static NodeConfig createConfig(
@@ -100,6 +108,7 @@ public final class TestEnvironment {
       long memoryLimitBytes,
       String appVersion,
       boolean postponesFinalization,
+      Tuning tuning,
       String... cellTypes) {
     ApplicationSchema.Builder schema = ApplicationSchema.newBuilder();
     List.of(cellTypes).forEach(name -> schema.addMembersBuilder().setPath(name));
@@ -113,7 +122,7 @@ public final class TestEnvironment {
         "",
         memoryLimitBytes,
         Duration.ofMillis(2),
-        Tuning.DEFAULT,
+        tuning,
         postponesFinalization);
   }
 

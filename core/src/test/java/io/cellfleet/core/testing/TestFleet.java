@@ -90,7 +90,11 @@ public final class TestFleet {
       node =
           new FleetNode(
               TestEnvironment.createConfig(
-                  nodeId, memoryLimitBytes, appVersion, environment.postponesFinalization),
+                  nodeId,
+                  memoryLimitBytes,
+                  appVersion,
+                  environment.postponesFinalization,
+                  environment.tuning),
               new NodeEnvironment(
                   clock,
                   scheduler,
