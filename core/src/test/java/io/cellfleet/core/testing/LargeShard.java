@@ -22,6 +22,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** A node with one shard that has several files of cells, and the store's traffic for layers. */
@@ -82,6 +83,15 @@ public final class LargeShard {
   public static boolean containsSecret(InMemoryStore bucket, String id) {
     return bucket.objects.values().stream()
         .anyMatch(body -> body.toString(StandardCharsets.ISO_8859_1).contains(formatSecret(id)));
+  }
+
+  /** Returns the ids of the cells whose text is in the bucket. */
+  public List<String> listStoredSecrets() {
+    Pattern secret = Pattern.compile(formatSecret("(\\w+)"));
+    return store.objects.values().stream()
+        .flatMap(body -> secret.matcher(body.toString(StandardCharsets.ISO_8859_1)).results())
+        .map(match -> match.group(1))
+        .toList();
   }
 
   /** Returns the layers of all leaves. */

@@ -100,6 +100,10 @@ final class ChangeAppender {
               ErrorKind.OVERLOADED, "messages_paused", "A backup has paused messages"));
       return completedFuture(null);
     }
+    if (shard.hasMergeBacklog()) {
+      invocation.refuseRequest(CellErrors.buildOverloadResponse("unmerged layers of one shard"));
+      return completedFuture(null);
+    }
     long sequence = commitLog.appendRecord(record.setGeneration(shard.getGeneration()));
     admission.retainVersion(sequence, write.newState().countUnsharedBytes(cell.getAppliedState()));
     shard.applyChange(cell, write.newState(), write.change(), sequence);

@@ -63,6 +63,7 @@ final class LayerCompactor {
     final Shard shard;
     final OwnershipRecord record;
     final List<Layer> inputs;
+    final List<Layer> damagedLayers;
     final boolean isLarge;
     final @Nullable Purge purge;
     final List<String> outputKeys = new ArrayList<>();
@@ -73,6 +74,7 @@ final class LayerCompactor {
       this.shard = shard;
       this.record = shard.getRecord().value();
       this.inputs = inputs;
+      this.damagedLayers = shard.listDamagedLayers();
       this.isLarge = isLarge;
       this.purge = purge;
     }
@@ -162,6 +164,10 @@ final class LayerCompactor {
       if (job.state == JobState.PUBLISHING) {
         removeJob(job);
         job.replacements.keySet().forEach(deletions::enqueueLayer);
+        // A layer that was repaired during the purge needs another one.
+        if (job.purge != null && shard.listDamagedLayers().containsAll(job.damagedLayers)) {
+          shard.setSkippedPurgeDateSeconds(job.purge.horizonDateSeconds());
+        }
       }
     }
   }
@@ -194,7 +200,7 @@ final class LayerCompactor {
   /** A purge needs all layers, so it waits until the earlier jobs have been published. */
   private void startPurge(Shard shard) {
     if (!jobs.containsKey(shard)) {
-      Purge purge = purges.selectPurge(shard);
+      Purge purge = purges.selectPurge(shard).skipLayers(shard.listDamagedLayers(), layers);
       long bytes = Layers.sumBytes(shard.getLayers());
       startJob(new Job(shard, shard.getLayers(), isLarge(bytes), purge));
     }
@@ -274,6 +280,13 @@ final class LayerCompactor {
             () -> job.state == JobState.CANCELLED);
     Range<Long> hashes = job.shard.getId().getHashRange();
     LongFunction<CheckpointWriter> writers = fileBytes -> createWriter(job, fileBytes);
+    if (purge != null && !job.damagedLayers.isEmpty()) {
+      List<Layer> intact =
+          job.inputs.stream().filter(layer -> !job.damagedLayers.contains(layer)).toList();
+      return purge.coversAllCells()
+          ? rewriter.mergeOutside(intact, hashes, purge.skippedHashes(), writers)
+          : rewriter.purgeInPlace(intact, purge.hashes(), writers);
+    }
     return purge == null || purge.coversAllCells()
         ? rewriter.mergeLayers(job.inputs, hashes, writers)
         : rewriter.purgeCells(job.inputs, hashes, purge.hashes(), writers);

@@ -1,15 +1,22 @@
 package io.cellfleet.core.shard.checkpoint;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Lists;
+import com.google.common.collect.RangeSet;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.collect.TreeMultimap;
 import com.google.common.hash.Hashing;
 import io.cellfleet.core.base.time.ExpiryHorizon;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellPurge;
+import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.OwnershipRecordOrBuilder;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.storage.bucket.FormatVersion;
+import io.cellfleet.core.storage.layer.LayerStore;
+import io.cellfleet.core.storage.layer.Layers;
 import io.cellfleet.core.storage.settings.SettingsPoller;
 import io.cellfleet.core.storage.settings.SettingsStore;
 import io.cellfleet.core.storage.state.CellChanges;
@@ -20,6 +27,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Bounds how long a deleted cell's bytes stay in the bucket. Its old state is in layers that an
@@ -42,8 +50,16 @@ public record PurgeSchedule(ExpiryHorizon horizon, SettingsPoller settings) {
   /** More hashes touch most layers of any shard, so a record then keeps only their dates. */
   private static final int MAX_LISTED_HASHES = 256;
 
-  /** The purges of a record whose dates are at most {@code horizonDateSeconds}. */
-  public record Purge(long horizonDateSeconds, boolean coversAllCells, NavigableSet<Long> hashes) {
+  /**
+   * The purges of a record whose dates are at most {@code horizonDateSeconds}.
+   *
+   * @param skippedHashes the hashes that a damaged layer may hold, whose purges stay pending
+   */
+  public record Purge(
+      long horizonDateSeconds,
+      boolean coversAllCells,
+      NavigableSet<Long> hashes,
+      RangeSet<Long> skippedHashes) {
     public static Purge select(OwnershipRecordOrBuilder record, long horizonDateSeconds) {
       NavigableSet<Long> hashes = new TreeSet<>();
       record.getCellPurgesList().stream()
@@ -52,7 +68,25 @@ public record PurgeSchedule(ExpiryHorizon horizon, SettingsPoller settings) {
       return new Purge(
           horizonDateSeconds,
           record.getPurgeDatesSecondsList().stream().anyMatch(date -> date <= horizonDateSeconds),
-          hashes);
+          hashes,
+          ImmutableRangeSet.of());
+    }
+
+    /** Returns this purge without the cells that one of the {@code damaged} layers may hold. */
+    Purge skipLayers(List<Layer> damaged, LayerStore layers) {
+      RangeSet<Long> skipped =
+          ImmutableRangeSet.unionOf(
+              coversAllCells
+                  ? Lists.transform(damaged, Layers::getHashes)
+                  : hashes.stream()
+                      .filter(hash -> layers.mayContain(damaged, hash))
+                      .map(Layers::toRange)
+                      .toList());
+      return new Purge(
+          horizonDateSeconds,
+          coversAllCells,
+          new TreeSet<>(Sets.filter(hashes, hash -> !skipped.contains(hash))),
+          skipped);
     }
 
     /**
@@ -62,8 +96,11 @@ public record PurgeSchedule(ExpiryHorizon horizon, SettingsPoller settings) {
     void removeFrom(OwnershipRecord.Builder record) {
       retainHashes(
           record,
-          (date, hash) -> date > horizonDateSeconds || !(coversAllCells || hashes.contains(hash)));
-      if (coversAllCells) {
+          (date, hash) ->
+              date > horizonDateSeconds
+                  || skippedHashes.contains(hash)
+                  || !(coversAllCells || hashes.contains(hash)));
+      if (coversAllCells && skippedHashes.isEmpty()) {
         List<Long> laterDates =
             record.getPurgeDatesSecondsList().stream()
                 .filter(date -> date > horizonDateSeconds)
@@ -73,13 +110,13 @@ public record PurgeSchedule(ExpiryHorizon horizon, SettingsPoller settings) {
     }
   }
 
+  /** The purges that damage has left pending are not due again before its repair. */
   boolean isDue(Shard shard) {
     OwnershipRecord record = shard.getRecord().value();
-    return !shard.isDamaged()
-        && ((record.getPurgeDatesSecondsCount() > 0
-                && hasPassed(record, record.getPurgeDatesSeconds(0)))
-            || (record.getCellPurgesCount() > 0
-                && hasPassed(record, record.getCellPurges(0).getDateSeconds())));
+    return Stream.concat(
+            record.getPurgeDatesSecondsList().stream(),
+            record.getCellPurgesList().stream().map(CellPurge::getDateSeconds))
+        .anyMatch(date -> date > shard.getSkippedPurgeDateSeconds() && hasPassed(record, date));
   }
 
   Purge selectPurge(Shard shard) {

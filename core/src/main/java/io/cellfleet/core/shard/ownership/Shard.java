@@ -10,6 +10,7 @@ import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.keyfile.UnindexedKeys;
+import io.cellfleet.core.storage.layer.Layers;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellChanges;
 import io.cellfleet.core.storage.state.CellState;
@@ -30,6 +31,9 @@ import java.util.stream.Stream;
  */
 public final class Shard {
 
+  /** A load may read every run. Merges that keep up leave about one for each doubling in size. */
+  private static final int MAX_MERGEABLE_RUNS = 128;
+
   private final ShardId id;
   private final CellCache cache;
   private final LoggedChanges loggedChanges = new LoggedChanges();
@@ -40,6 +44,8 @@ public final class Shard {
   private boolean busy;
   private int failedTransferCount;
   private final Set<String> damagedKeys = new HashSet<>();
+  private long skippedPurgeDateSeconds;
+  private int mergeableRunCount;
   private CompletableFuture<Void> unfrozen = completedFuture(null);
 
   Shard(Versioned<OwnershipRecord> record, CellCache cache) {
@@ -48,6 +54,7 @@ public final class Shard {
     this.cache = cache;
     this.unindexedKeys = new UnindexedKeys(record.value(), List.of());
     recountInlineBytes();
+    recountRuns();
   }
 
   public ShardId getId() {
@@ -128,6 +135,7 @@ public final class Shard {
     // A worker may still search the previous instance, together with the previous key files.
     unindexedKeys = new UnindexedKeys(record.value(), loggedChanges.getChangesUpTo(Long.MAX_VALUE));
     recountInlineBytes();
+    recountRuns();
   }
 
   /** Returns whether a checkpoint, split or handoff is in progress. */
@@ -171,7 +179,7 @@ public final class Shard {
 
   /** Returns the number of layers up to and including the newest damaged one. */
   public int countUnmergeableLayers() {
-    int count = getLayers().size();
+    int count = damagedKeys.isEmpty() ? 0 : getLayers().size();
     while (count > 0 && !damagedKeys.contains(getLayers().get(count - 1).getKey())) {
       count--;
     }
@@ -179,7 +187,9 @@ public final class Shard {
   }
 
   public void markDamaged(CorruptObjectException corruption) {
-    damagedKeys.add(corruption.getKey());
+    if (damagedKeys.add(corruption.getKey())) {
+      recountRuns();
+    }
   }
 
   public List<Layer> listDamagedLayers() {
@@ -188,6 +198,22 @@ public final class Shard {
 
   public void markRepaired(Layer layer) {
     damagedKeys.remove(layer.getKey());
+    skippedPurgeDateSeconds = 0;
+    recountRuns();
+  }
+
+  /** Returns the date up to which only the purges of cells in damaged layers are pending, or 0. */
+  public long getSkippedPurgeDateSeconds() {
+    return isDamaged() ? skippedPurgeDateSeconds : 0;
+  }
+
+  public void setSkippedPurgeDateSeconds(long dateSeconds) {
+    skippedPurgeDateSeconds = dateSeconds;
+  }
+
+  /** Returns whether merges are so far behind the flushes that commands must be refused. */
+  public boolean hasMergeBacklog() {
+    return mergeableRunCount >= MAX_MERGEABLE_RUNS;
   }
 
   public RequestRate getRequestRate() {
@@ -211,6 +237,11 @@ public final class Shard {
     child.loggedChanges.getChangesUpTo(Long.MAX_VALUE).forEach(child.cache::replayChange);
     child.loggedChanges.getChangesUpTo(Long.MAX_VALUE).forEach(child.unindexedKeys::addChange);
     return child;
+  }
+
+  private void recountRuns() {
+    mergeableRunCount =
+        Layers.listRuns(getLayers().subList(countUnmergeableLayers(), getLayers().size())).size();
   }
 
   private void recountInlineBytes() {

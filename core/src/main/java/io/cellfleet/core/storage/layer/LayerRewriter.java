@@ -1,12 +1,15 @@
 package io.cellfleet.core.storage.layer;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.storage.bucket.Priority;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -110,8 +113,74 @@ public record LayerRewriter(
             // A merge of all layers then costs little more, and saves a later one.
             4 * Layers.sumBytes(affected) > 3 * Layers.sumBytes(layers)
                 ? mergeLayers(layers, shardHashes, createWriter)
-                : mergeCells(
-                    affected, purgedHashes, () -> createWriter.apply(source.getMaxFileBytes())));
+                : mergeCells(affected, purgedHashes, createWriter));
+  }
+
+  /**
+   * Like {@link #purgeCells}, for only some layers of a shard. No other layer may hold one of
+   * {@code purgedHashes}.
+   */
+  public CompletableFuture<Map<String, List<Layer>>> purgeInPlace(
+      List<Layer> layers,
+      NavigableSet<Long> purgedHashes,
+      LongFunction<CheckpointWriter> createWriter) {
+    return findLayersWith(layers, purgedHashes)
+        .thenCompose(affected -> mergeCells(affected, purgedHashes, createWriter));
+  }
+
+  /**
+   * Like {@link #mergeLayers}, for only some layers of a shard. The other layers must lie within
+   * {@code skippedHashes}, whose changes keep their position in the order of layers.
+   */
+  public CompletableFuture<Map<String, List<Layer>>> mergeOutside(
+      List<Layer> layers,
+      Range<Long> shardHashes,
+      RangeSet<Long> skippedHashes,
+      LongFunction<CheckpointWriter> createWriter) {
+    RangeSet<Long> mergedHashes = skippedHashes.complement().subRangeSet(shardHashes);
+    List<Layer> inputs =
+        layers.stream().filter(layer -> mergedHashes.intersects(Layers.getHashes(layer))).toList();
+    if (inputs.isEmpty()) {
+      return completedFuture(Map.of());
+    }
+    Map<String, List<Layer>> replacements = new LinkedHashMap<>();
+    inputs.forEach(layer -> replacements.put(layer.getKey(), new ArrayList<>()));
+    CompletableFuture<Void> written =
+        appendMerged(
+            completedFuture(null),
+            inputs,
+            mergedHashes,
+            createWriter,
+            requireNonNull(replacements.get(inputs.getFirst().getKey())));
+    for (Layer layer : inputs) {
+      written =
+          appendMerged(
+              written,
+              List.of(layer),
+              skippedHashes.subRangeSet(Layers.getHashes(layer)),
+              createWriter,
+              requireNonNull(replacements.get(layer.getKey())));
+    }
+    return written.thenApply(_ -> replacements);
+  }
+
+  /** After {@code previous}, merges each range of {@code hashes} into layers of its own. */
+  private CompletableFuture<Void> appendMerged(
+      CompletableFuture<Void> previous,
+      List<Layer> layers,
+      RangeSet<Long> hashes,
+      LongFunction<CheckpointWriter> createWriter,
+      List<Layer> outputs) {
+    var content = new ShardContent(layers, List.of());
+    long fileBytes = source.computeFileBytes(Layers.sumBytes(layers));
+    CompletableFuture<Void> written = previous;
+    for (Range<Long> range : hashes.asRanges()) {
+      written =
+          written
+              .thenCompose(_ -> mergeContent(content, range, createWriter.apply(fileBytes)))
+              .thenAccept(outputs::addAll);
+    }
+    return written;
   }
 
   /**
@@ -131,7 +200,9 @@ public record LayerRewriter(
    * a deletion has superseded. Every other cell stays in its layer.
    */
   private CompletableFuture<Map<String, List<Layer>>> mergeCells(
-      List<Layer> affected, NavigableSet<Long> hashes, Supplier<CheckpointWriter> writers) {
+      List<Layer> affected,
+      NavigableSet<Long> hashes,
+      LongFunction<CheckpointWriter> createWriter) {
     Map<String, List<Layer>> replacements = new LinkedHashMap<>();
     NavigableSet<Long> unassignedHashes = new TreeSet<>(hashes);
     CompletableFuture<Void> written = completedFuture(null);
@@ -140,7 +211,13 @@ public record LayerRewriter(
       mergedHashes.forEach(unassignedHashes::remove);
       written =
           written
-              .thenCompose(_ -> rewriteLayer(layer, affected, hashes, mergedHashes, writers.get()))
+              .thenCompose(_ ->
+                  rewriteLayer(
+                      layer,
+                      affected,
+                      hashes,
+                      mergedHashes,
+                      createWriter.apply(source.getMaxFileBytes())))
               .thenAccept(outputs -> replacements.put(layer.getKey(), outputs));
     }
     return written.thenApply(_ -> replacements);

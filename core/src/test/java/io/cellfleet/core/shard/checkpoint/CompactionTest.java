@@ -1,22 +1,30 @@
 package io.cellfleet.core.shard.checkpoint;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.time.ExpiryHorizon;
 import io.cellfleet.core.proto.CellChange;
+import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.storage.layer.Layers;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.settings.SettingsStore;
+import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.testing.LargeShard;
+import io.cellfleet.core.testing.TestBytes;
 import io.cellfleet.core.testing.TestEnvironment;
+import io.cellfleet.core.testing.TestFleet;
+import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,6 +84,69 @@ class CompactionTest {
     assertThat(Layers.sumBytes(shard.listLayers()))
         .isLessThan(341L * (LargeShard.CELL_BYTES + 300));
     shard.restartAndCheckCells(deletedIds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 300})
+  void erasesCellsOutsideDamagedFileAndTheOthersAfterItsRepair(int deletionCount) {
+    var shard = new LargeShard(/* postponesFinalization= */ false);
+    List<String> deletedIds = shard.ids.subList(0, deletionCount);
+    deletedIds.forEach(shard::deleteCell);
+    long hash = CellId.computeHash("type", deletedIds.getFirst());
+    Layer file =
+        shard.listLayers().stream()
+            .filter(layer -> Layers.getHashes(layer).contains(hash))
+            .findFirst()
+            .orElseThrow();
+    ByteString intact = shard.store.objects.get(file.getKey());
+    shard.store.objects.put(file.getKey(), TestBytes.flipBit(intact, 1_000));
+    List<String> otherIds =
+        deletedIds.stream()
+            .filter(id -> !Layers.getHashes(file).contains(CellId.computeHash("type", id)))
+            .toList();
+
+    shard.fleet.runSeconds(10 * 60);
+
+    assertThat(otherIds).hasSizeGreaterThan(deletionCount / 2);
+    assertThat(shard.listStoredSecrets()).doesNotContainAnyElementsOf(otherIds);
+    assertThat(shard.listLayers()).contains(file);
+    assertThat(shard.owner.getCounter("layer_purges")).isBetween(1L, 2L);
+    shard.store.objects.put(file.getKey(), intact);
+    shard.fleet.runSeconds(60);
+    assertThat(shard.listStoredSecrets()).doesNotContainAnyElementsOf(deletedIds);
+    shard.restartAndCheckCells(deletedIds);
+  }
+
+  @Test
+  void refusesCommandsOfShardWhileItsMergesLag() {
+    var fleet = new TestFleet();
+    fleet.cellMethod = TestFleet::writeZeros;
+    TestNode node = fleet.startNode("owner");
+    fleet.runSeconds(15);
+    var readsResumed = new CompletableFuture<Void>();
+    node.store =
+        (request, pool, timeout) ->
+            (request instanceof StoreRequest.GetRange read && read.key().startsWith("layers/")
+                    ? readsResumed
+                    : completedFuture(null))
+                .thenCompose(_ -> fleet.environment.store.send(request, pool, timeout));
+    String id = LargeShard.listIds(1).getFirst();
+    int writeCount = 0;
+    while (writeCount < 300 && node.sendRequest(TestFleet.buildWrite(id, 1 << 20)).hasReply()) {
+      writeCount++;
+      fleet.runSeconds(2);
+    }
+
+    assertThat(fleet.environment.store.objects.subMap("layers/", "layers0"))
+        .hasSizeBetween(128, 129);
+    assertThat(node.sendRequest(TestFleet.buildWrite(id, 1)).getError().getKind())
+        .isEqualTo(ErrorKind.OVERLOADED);
+    assertThat(node.sendRequest(TestFleet.buildQuery(id)).hasReply()).isTrue();
+    assertThat(node.sendRequest(TestFleet.buildWrite("other shard", 1)).hasReply()).isTrue();
+    readsResumed.complete(null);
+    fleet.runSeconds(10);
+    assertThat(node.sendRequest(TestFleet.buildWrite(id, 1)).getReply().getVersion())
+        .isEqualTo(writeCount + 1);
   }
 
   @Test
