@@ -140,6 +140,7 @@ class LayerRaceTest {
             /* checkpointInterval= */ Duration.ofSeconds(random.nextInt(1, 10)),
             defaults.sharedLogBytesPerSecond(),
             defaults.hotShardRequestRate(),
+            defaults.maxSmallFleetSize(),
             defaults.messageLimits());
     environment.postponesFinalization = postponesFinalization;
     environment.store.handler =
