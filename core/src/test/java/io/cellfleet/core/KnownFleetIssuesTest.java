@@ -2,14 +2,11 @@ package io.cellfleet.core;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.cellfleet.core.testing.TestFleet.buildCommand;
-import static io.cellfleet.core.testing.TestFleet.buildQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.cellfleet.core.cell.execution.CellErrors;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
-import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.testing.TestEnvironment;
@@ -17,8 +14,6 @@ import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -30,29 +25,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class KnownFleetIssuesTest {
   private final TestFleet fleet = new TestFleet();
   private final TestEnvironment environment = fleet.environment;
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void servesCellWithoutWriteInDamagedSegment() {
-    List<TestNode> nodes = startThreeNodes(1);
-    TestNode entry = nodes.getFirst();
-    String idleId = fleet.findCellOwnedBy("owner", entry);
-    String writtenId = fleet.findCellOwnedBy("entry", entry);
-    checkState(entry.sendRequest(buildCommand(idleId)).hasReply());
-    fleet.runSeconds(60);
-    Map<String, ByteString> segments = environment.store.objects.subMap("logs/", "logs0");
-    Set<String> earlierKeys = Set.copyOf(segments.keySet());
-    checkState(entry.sendRequest(buildCommand(writtenId)).hasReply());
-    nodes.forEach(TestNode::kill);
-    fleet.runSeconds(1);
-    segments.replaceAll((key, body) -> earlierKeys.contains(key) ? body : body.substring(0, 9));
-    TestNode reader = fleet.startNode("reader");
-    fleet.runSeconds(30);
-
-    CellResponse response = reader.sendRequest(buildQuery(idleId));
-
-    assertReplyInsteadOf(response.getError().getKind() == ErrorKind.DATA_CORRUPT, response);
-  }
 
   @Test
   void answersWithinTenSecondsWithSlowClock() {

@@ -46,6 +46,7 @@ final class HostedLog {
   private CompletableFuture<Void> erasure = completedFuture(null);
 
   private long floorSlot;
+  private long recentSlot;
   private long retainedBytes;
 
   private boolean erased;
@@ -174,17 +175,29 @@ final class HostedLog {
     }
     long newFloor = erased ? writer.getLatestSlot() : writer.raiseFloor(releasedIndex);
     long endSlot = erased ? newFloor + 1 : newFloor;
+    publishRecentSlot();
     if (endSlot > oldFloor) {
       floorSlot = newFloor;
       CompletableFuture<Void> slotsErased =
           lease
-              .updateLease(
-                  draft -> WrittenLogs.getBuilder(draft, descriptor).setFloorSlot(newFloor))
+              .updateLease(draft ->
+                  WrittenLogs.getBuilder(draft, descriptor)
+                      .setFloorSlot(newFloor)
+                      .setFloorBatchIndex(writer.getFloorIndex()))
               .thenCompose(_ -> eraseSlots(Math.max(1, oldFloor), endSlot));
       erasure =
           CompletableFuture.allOf(erasure, slotsErased)
               .thenRun(() -> publishErasedSlot(endSlot - 1));
       scope.spawn(erasure);
+    }
+  }
+
+  private void publishRecentSlot() {
+    if (writer.getHighestConfirmedSlot() > recentSlot) {
+      recentSlot = writer.getHighestConfirmedSlot();
+      scope.spawn(
+          lease.updateLease(
+              draft -> WrittenLogs.getBuilder(draft, descriptor).setRecentSlot(recentSlot)));
     }
   }
 

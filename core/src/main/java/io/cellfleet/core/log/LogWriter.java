@@ -11,6 +11,7 @@ import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.segment.LogKeys;
@@ -46,7 +47,7 @@ final class LogWriter {
   private record StartedSlot(
       long slot, long firstIndex, long lastIndex, StoreRequest.Create request) {}
 
-  private record CoverSlot(long slot, long lastIndex) {}
+  private record CoverSlot(long slot, long lastIndex, int byteCount) {}
 
   private final TaskScope scope;
   private final Bucket bucket;
@@ -58,18 +59,18 @@ final class LogWriter {
 
   private final Watermark confirmedIndex = new Watermark();
   private final Watermark confirmedSlot = new Watermark();
-  private final UnconfirmedBatches unconfirmed = new UnconfirmedBatches();
+  private final UnconfirmedBatches unconfirmed;
 
   /**
    * A small set of confirmed slots, in ascending order, that together hold every confirmed batch
-   * above {@code floorSlot}. Each new segment lists them as {@code cover_slots}.
+   * above {@code floor}. Each new segment lists them as {@code cover_slots}.
    */
   private final List<CoverSlot> cover = new ArrayList<>();
 
   private @Nullable StartedSlot latestSlot;
 
   private long highestConfirmedSlot;
-  private long floorSlot;
+  private CoverSlot floor = new CoverSlot(0, 0, 0);
   private long inFlightBytes;
   private int inFlightCount;
 
@@ -95,10 +96,12 @@ final class LogWriter {
     this.log = log;
     this.sealHandler = sealHandler;
     this.pacer = pacer;
+    this.unconfirmed =
+        new UnconfirmedBatches(scope, log.getFormatVersion() >= FormatVersion.FORMAT_2);
     this.writeTask =
         new CoalescingTask(
             scope,
-            () -> pacer.computeInterval(scope.readNanos(), unconfirmed.getByteCount()),
+            () -> pacer.computeInterval(scope.readNanos(), getSegmentBytes()),
             this::submitAttempt);
   }
 
@@ -149,9 +152,19 @@ final class LogWriter {
    */
   long raiseFloor(long index) {
     while (!cover.isEmpty() && cover.getFirst().lastIndex() <= index) {
-      floorSlot = cover.removeFirst().slot();
+      floor = cover.removeFirst();
     }
-    return floorSlot;
+    return floor.slot();
+  }
+
+  /** Returns the last batch of the floor slot. */
+  long getFloorIndex() {
+    return floor.lastIndex();
+  }
+
+  /** Returns the last batch of {@link #getLatestSlot}. */
+  long getStartedIndex() {
+    return latestSlot == null ? 0 : latestSlot.lastIndex();
   }
 
   /** Returns the highest slot that this writer has started, or 0. */
@@ -170,6 +183,11 @@ final class LogWriter {
 
   long getUnconfirmedBytes() {
     return unconfirmed.getByteCount();
+  }
+
+  /** Returns about how large a segment would be that started now. */
+  long getSegmentBytes() {
+    return unconfirmed.getEncodedBytes();
   }
 
   long getMaxInFlightBytes() {
@@ -220,7 +238,7 @@ final class LogWriter {
                   admitted.complete(startAttempt());
                   return admitted.resultNow().request();
                 },
-                unconfirmed.getByteCount(),
+                getSegmentBytes(),
                 consecutiveFailureCount,
                 Priority.COMMIT);
     scope.spawn(
@@ -279,13 +297,20 @@ final class LogWriter {
       writeTask.requestRun();
     }
     UnconfirmedBatches.Prefix batches = unconfirmed.encodePrefix(0, Long.MAX_VALUE);
-    Segment.Builder segment = Segment.newBuilder();
-    cover.forEach(coverSlot -> segment.addCoverSlots(coverSlot.slot()));
+    Segment.Builder segment =
+        Segment.newBuilder()
+            .setFirstBatchIndex(unconfirmed.getConfirmedIndex() + 1)
+            .setLastBatchIndex(batches.lastIndex());
+    for (CoverSlot coverSlot : cover) {
+      segment
+          .addCoverSlots(coverSlot.slot())
+          .setMaxCoverBytes(Math.max(segment.getMaxCoverBytes(), coverSlot.byteCount()));
+    }
 
     String key = LogKeys.getSlotKey(log, getNextSlot());
     return new StartedSlot(
         getNextSlot(),
-        unconfirmed.getConfirmedIndex() + 1,
+        segment.getFirstBatchIndex(),
         batches.lastIndex(),
         new StoreRequest.Create(key, Frames.encodeParts(key, segment.build(), batches.parts())));
   }
@@ -338,7 +363,7 @@ final class LogWriter {
     while (cover.size() >= 2 && cover.get(cover.size() - 2).lastIndex() + 1 >= slot.firstIndex()) {
       cover.removeLast();
     }
-    cover.add(new CoverSlot(slot.slot(), slot.lastIndex()));
+    cover.add(new CoverSlot(slot.slot(), slot.lastIndex(), slot.request().body().size()));
     unconfirmed.confirmPrefix(slot.lastIndex());
     confirmedIndex.advanceTo(slot.lastIndex());
   }

@@ -87,7 +87,7 @@ final class MarkWriter {
     this.writeTask =
         new CoalescingTask(
             scope,
-            () -> pacer.computeInterval(scope.readNanos(), writer.getUnconfirmedBytes()),
+            () -> pacer.computeInterval(scope.readNanos(), writer.getSegmentBytes()),
             this::writeIfDue);
     this.checkTask = new CoalescingTask(scope, TRAILING_DELAY, writeTask::requestRun);
     this.sets =
@@ -204,7 +204,10 @@ final class MarkWriter {
         LogMark.newBuilder()
             .setWriteId(scope.getRandom().nextLong())
             .setSlot(writer.getHighestConfirmedSlot())
+            .setFirstBatchIndex(writer.getConfirmedIndex() + 1)
             .setLastBatchIndex(batches.lastIndex())
+            .setStartedSlot(writer.getLatestSlot())
+            .setStartedBatchIndex(writer.getStartedIndex())
             .build();
     ByteString body = Frames.encodeParts(mark.key(), header, batches.parts());
     attemptCount = batches.lastIndex() > startedIndex ? 1 : attemptCount + 1;

@@ -70,17 +70,36 @@ class LogMarkTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void reportsDeletionOfSegmentsThatMarkNames(int nodeCount) {
+  void recoversDeletedSegmentsThatMarkNamesFromEarlierMarks(int nodeCount) {
+    deleteSegmentsOfWrites(nodeCount, 1);
+
+    assertThat(queryNewNode().getReply().getVersion()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void reportsDeletionOfSegmentsWhoseMarksAreOverwritten(int nodeCount) {
+    deleteSegmentsOfWrites(nodeCount, 60);
+
+    assertDamageReported("logs/");
+  }
+
+  private void deleteSegmentsOfWrites(int nodeCount, int writeCount) {
     List<TestNode> nodes = startNodes(nodeCount);
     Set<String> earlierKeys = Set.copyOf(segments.keySet());
-    assertThat(nodes.getFirst().sendRequest(buildCommand("id")).hasReply()).isTrue();
+    for (TestNode node : nodes) {
+      node.delayStoreRequests(
+          Duration.ofHours(1),
+          request ->
+              request instanceof StoreRequest.Create create && create.key().startsWith("records/"));
+    }
+    for (int index = 0; index < writeCount; index++) {
+      assertThat(nodes.getFirst().sendRequest(buildCommand("id")).hasReply()).isTrue();
+    }
     environment.loop.runFor(Duration.ofMillis(200));
     nodes.forEach(TestNode::kill);
     fleet.runSeconds(1);
-
     segments.keySet().retainAll(earlierKeys);
-
-    assertDamageReported("logs/");
   }
 
   @Test

@@ -99,7 +99,7 @@ class LogSealerTest {
     Supplier<CompletableFuture<LogContent>> sealing =
         new LogSealer(
                 log.bucket, new LeaseStore(environment.scope, log.bucket), LOG, Priority.OWNERSHIP)
-            .prepareSealing(log.floorSlot);
+            .prepareSealing(WrittenLog.newBuilder().setFloorSlot(log.floorSlot).build());
     environment.loop.runFor(Duration.ofSeconds(2));
 
     environment.loop.awaitResult(sealing.get());

@@ -38,7 +38,7 @@ public final class Takeover {
     for (WrittenLog written : version.value().getWrittenLogsList()) {
       if (version.value().getLogsList().contains(written.getLog())) {
         Supplier<CompletableFuture<LogContent>> sealing =
-            sealedLogs.createSealer(written.getLog()).prepareSealing(written.getFloorSlot());
+            sealedLogs.createSealer(written.getLog()).prepareSealing(written);
         writtenLogs.put(
             written.getLog(),
             Suppliers.memoize(() -> sealedLogs.findContent(written.getLog()).orElseGet(sealing)));

@@ -2,11 +2,16 @@ package io.cellfleet.core.storage.segment;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.cellfleet.core.proto.LogBatch;
+import io.cellfleet.core.proto.LogMark;
 import io.cellfleet.core.proto.LogRecord;
+import io.cellfleet.core.proto.Segment;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Frames;
 import java.io.IOException;
@@ -34,6 +39,10 @@ public final class LogContent {
       new LinkedHashMap<>();
 
   private final Map<String, Long> releasedSequences = new HashMap<>();
+
+  /** The positions in the log of all batches that were added, including the omitted ones. */
+  private final RangeSet<Long> batchIndexes = TreeRangeSet.create();
+
   private long retainedBytes;
 
   LogContent() {}
@@ -75,11 +84,38 @@ public final class LogContent {
     return List.copyOf(batchesByClient.keySet());
   }
 
+  boolean hasAllBatches(long firstIndex, long lastIndex) {
+    return firstIndex > lastIndex || batchIndexes.encloses(Range.closed(firstIndex, lastIndex));
+  }
+
+  void addSegment(String key, Segment segment) {
+    if (addIndexes(segment.getFirstBatchIndex(), segment.getLastBatchIndex())) {
+      BatchCodec.decodeBatches(key, segment.getBatchesList(), segment.getCompressedBatchesList())
+          .forEach(batch -> addBatch(key, batch, /* provisional= */ false));
+    }
+  }
+
   /**
-   * Adds a serialized {@link LogBatch} of the object {@code key}. It is {@code provisional} if a
-   * running recovery may have missed it.
+   * The batches of {@code mark} are {@code provisional} if a running recovery may have missed it.
    */
-  void addBatch(String key, ByteString batch, boolean provisional) {
+  void addMark(String key, LogMark mark, boolean provisional) {
+    if (addIndexes(mark.getFirstBatchIndex(), mark.getLastBatchIndex())) {
+      BatchCodec.decodeBatches(key, mark.getBatchesList(), mark.getCompressedBatchesList())
+          .forEach(batch -> addBatch(key, batch, provisional));
+    }
+  }
+
+  /** Returns false if all those batches were added before. {@code firstIndex} is 0 if unknown. */
+  private boolean addIndexes(long firstIndex, long lastIndex) {
+    if (firstIndex == 0) {
+      return true;
+    }
+    boolean hasNewBatches = !hasAllBatches(firstIndex, lastIndex);
+    batchIndexes.add(Range.closedOpen(firstIndex, lastIndex + 1));
+    return hasNewBatches;
+  }
+
+  private void addBatch(String key, ByteString batch, boolean provisional) {
     String client = "";
     long lastSequence;
     CodedInputStream input = batch.newCodedInput();

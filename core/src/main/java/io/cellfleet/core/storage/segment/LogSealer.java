@@ -3,10 +3,12 @@ package io.cellfleet.core.storage.segment;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.ImmutableList;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.WeightedSemaphore;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LogDescriptor;
+import io.cellfleet.core.proto.LogMark;
 import io.cellfleet.core.proto.Segment;
 import io.cellfleet.core.proto.WrittenLog;
 import io.cellfleet.core.storage.bucket.Bucket;
@@ -20,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Seals one log, so that the store itself rejects its writer, and reads or deletes what it holds.
@@ -32,6 +36,7 @@ import java.util.stream.LongStream;
  * <p>Any number of sealers may run at once, also against a live writer and its garbage collection.
  */
 public final class LogSealer {
+  private static final Logger logger = LoggerFactory.getLogger(LogSealer.class);
   private static final Segment SEAL = Segment.newBuilder().setSeal(true).build();
 
   private final Bucket bucket;
@@ -39,7 +44,9 @@ public final class LogSealer {
   private final LogDescriptor log;
   private final Priority priority;
 
+  private final SlotReader slots;
   private final LogReader reader;
+  private final MarkReader marks;
 
   public LogSealer(Bucket bucket, LeaseStore leases, LogDescriptor log, Priority priority) {
     this(bucket, leases, log, priority, LogReader.createLimiter());
@@ -55,7 +62,9 @@ public final class LogSealer {
     this.leases = leases;
     this.log = log;
     this.priority = priority;
-    this.reader = new LogReader(bucket, leases, log, priority, readLimiter);
+    this.slots = new SlotReader(bucket, leases, log, priority, readLimiter);
+    this.reader = new LogReader(bucket, leases, log, priority, slots);
+    this.marks = new MarkReader(bucket, leases, log, priority);
   }
 
   /**
@@ -63,36 +72,120 @@ public final class LogSealer {
    * can confirm.
    */
   public CompletableFuture<LogContent> sealAndRead() {
-    return sealLog().thenCompose(extent -> reader.readBatches(extent, completedFuture(null)));
+    return repairIfDamaged(sealAndReadIntact());
+  }
+
+  private CompletableFuture<LogContent> sealAndReadIntact() {
+    return sealLog()
+        .thenCompose(
+            extent -> reader.readBatches(extent, reader.readFinalMark(completedFuture(null))));
   }
 
   /**
    * Starts to look for the log's end, which changes nothing, and returns a faster {@link
-   * #sealAndRead}. Its result is valid only if the writer's lease is fenced with {@code floorSlot}
-   * as its floor, since it does not read that lease.
+   * #sealAndRead}. Its result is valid only if the writer's lease is fenced with {@code written} as
+   * its entry, since it does not read the floor from that lease.
    */
-  public Supplier<CompletableFuture<LogContent>> prepareSealing(long floorSlot) {
-    CompletableFuture<Extent> listed = reader.findExtent(floorSlot);
+  public Supplier<CompletableFuture<LogContent>> prepareSealing(WrittenLog written) {
+    CompletableFuture<Long> estimate = reader.estimateLastSlot(written);
+    long floorSlot = written.getFloorSlot();
     // An own log is normally idle, and then ends at its floor.
     return () ->
-        (log.getNumber() == 0 && !listed.isDone()
-                ? completedFuture(new Extent(floorSlot, floorSlot))
-                : listed)
-            .thenCompose(this::sealWhileReading);
+        repairIfDamaged(
+            (log.getNumber() == 0 && !estimate.isDone() ? completedFuture(floorSlot) : estimate)
+                .thenCompose(lastSlot -> sealWhileReading(new Extent(floorSlot, lastSlot))));
   }
 
-  private CompletableFuture<LogContent> sealWhileReading(Extent extent) {
-    List<CompletableFuture<Boolean>> seals = startSeals(extent.lastSlot());
-    CompletableFuture<LogContent> batches =
-        reader.readBatches(
-            extent, CompletableFuture.anyOf(seals.toArray(CompletableFuture[]::new)));
-    return Futures.mapAll(seals, Function.identity())
-        .thenCompose(sealed -> sealed.contains(false) ? sealAndRead() : batches);
+  /**
+   * The segments that were in flight can extend a shared log by a window after it is listed. Twice
+   * as many seals then still complete the sealing in one round.
+   */
+  private CompletableFuture<LogContent> sealWhileReading(Extent listed) {
+    int maxLateCount = log.getNumber() > 0 ? log.getWindow() : 0;
+    List<CompletableFuture<Boolean>> lateSeals = startSeals(listed.lastSlot(), maxLateCount);
+    List<CompletableFuture<Boolean>> seals =
+        startSeals(listed.lastSlot() + maxLateCount, log.getWindow());
+    CompletableFuture<LogMark> mark =
+        reader.readFinalMark(CompletableFuture.anyOf(seals.toArray(CompletableFuture[]::new)));
+    // This fails if the listed slot holds a seal. The general procedure tells that from damage.
+    CompletableFuture<Boolean> listedRead =
+        CorruptObjectException.recoverWith(
+            reader.readSegments(listed).thenApply(_ -> true), _ -> completedFuture(false));
+    return Futures.mapAll(
+            ImmutableList.<CompletableFuture<Boolean>>builder()
+                .addAll(lateSeals)
+                .addAll(seals)
+                .build(),
+            Function.identity())
+        .thenCombine(
+            listedRead,
+            (sealed, read) -> {
+              int lateCount = sealed.lastIndexOf(false) + 1;
+              return read && lateCount <= maxLateCount
+                  ? reader.readBatches(
+                      new Extent(listed.floorSlot(), listed.lastSlot() + lateCount), mark)
+                  : sealAndReadIntact();
+            })
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<LogContent> repairIfDamaged(CompletableFuture<LogContent> read) {
+    return CorruptObjectException.recoverWith(
+        read,
+        damage ->
+            damage.getKey().startsWith(LogKeys.getLogPrefix(log))
+                ? repairLog(damage)
+                : failedFuture(damage));
+  }
+
+  private CompletableFuture<LogContent> repairLog(CorruptObjectException damage) {
+    return sealDamagedLog(marks::readMarks)
+        .thenCompose(repairer ->
+            repairer
+                .collectBatches()
+                .thenCompose(_ -> reader.readWrittenLog())
+                .thenCompose(repairer::isComplete))
+        .thenApply(complete -> {
+          if (!complete) {
+            throw damage;
+          }
+          logger.warn("{}. Other segments and marks hold all its records", damage.getMessage());
+          return slots.getContent();
+        });
+  }
+
+  /**
+   * Seals the log, and returns the batches of its intact segments and marks, however many are
+   * missing.
+   */
+  public CompletableFuture<LogContent> sealAndSalvage() {
+    return sealDamagedLog(marks::readIntactMarks)
+        .thenCompose(LogRepairer::collectBatches)
+        .thenApply(_ -> slots.getContent());
+  }
+
+  /** Seals above the damaged slots, and above the deleted ones that a mark names. */
+  private CompletableFuture<LogRepairer> sealDamagedLog(
+      Supplier<CompletableFuture<List<LogMark>>> readMarks) {
+    return sealPastDamage()
+        .thenCompose(extent ->
+            readMarks
+                .get()
+                .thenCompose(earlyMarks -> {
+                  long markedSlot = earlyMarks.stream().mapToLong(LogMark::getSlot).max().orElse(0);
+                  return markedSlot > extent.lastSlot()
+                      ? sealAfter(markedSlot, 1)
+                      : completedFuture(extent);
+                }))
+        .thenCompose(extent ->
+            readMarks
+                .get()
+                .thenApply(finalMarks -> new LogRepairer(log, slots, extent, finalMarks)));
   }
 
   /** Seals the log, so that no owner can get a further record confirmed in it. */
   public CompletableFuture<Void> seal() {
-    return Futures.discardResult(sealLog());
+    return Futures.discardResult(sealPastDamage());
   }
 
   /**
@@ -100,7 +193,7 @@ public final class LogSealer {
    * the log.
    */
   public CompletableFuture<Void> sealAndDelete() {
-    return sealLog()
+    return sealPastDamage()
         .thenCompose(extent ->
             publishFloor(extent.lastSlot())
                 .thenCompose(_ -> reader.readWrittenLog())
@@ -124,6 +217,23 @@ public final class LogSealer {
         LogKeys.getLogPrefix(written.getLog()),
         LogKeys.getSlotKey(written.getLog(), written.getErasedSlot()),
         Priority.SWEEP);
+  }
+
+  /**
+   * Counts a damaged slot as data. It may have been a distant seal, so the slots below it are
+   * sealed too.
+   */
+  private CompletableFuture<Extent> sealPastDamage() {
+    slots.tolerateDamage();
+    return sealLog()
+        .thenCompose(extent -> sealDownToData(extent.lastSlot(), extent).thenApply(_ -> extent));
+  }
+
+  private CompletableFuture<Void> sealDownToData(long slot, Extent extent) {
+    return slot <= extent.floorSlot() || slots.isKnownData(slot)
+        ? completedFuture(null)
+        : createSeal(slot)
+            .thenCompose(_ -> sealDownToData(slots.isKnownData(slot) ? slot : slot - 1, extent));
   }
 
   private CompletableFuture<Extent> sealLog() {
@@ -189,18 +299,18 @@ public final class LogSealer {
   }
 
   private CompletableFuture<List<Boolean>> createSeals(long lastSlot) {
-    return Futures.mapAll(startSeals(lastSlot), Function.identity());
+    return Futures.mapAll(startSeals(lastSlot, log.getWindow()), Function.identity());
   }
 
-  private List<CompletableFuture<Boolean>> startSeals(long lastSlot) {
-    return LongStream.rangeClosed(lastSlot + 1, lastSlot + log.getWindow())
+  private List<CompletableFuture<Boolean>> startSeals(long lastSlot, int count) {
+    return LongStream.rangeClosed(lastSlot + 1, lastSlot + count)
         .mapToObj(this::createSeal)
         .toList();
   }
 
   /** Returns whether {@code slot} holds a seal afterwards. */
   private CompletableFuture<Boolean> createSeal(long slot) {
-    if (reader.getCachedSegment(slot).filter(SEAL::equals).isPresent()) {
+    if (slots.isKnownSeal(slot)) {
       return completedFuture(true);
     }
     String key = LogKeys.getSlotKey(log, slot);
@@ -208,9 +318,9 @@ public final class LogSealer {
         .createIfAbsent(key, Frames.encode(key, SEAL), priority)
         .thenCompose(created -> {
           if (created) {
-            reader.cacheSegment(slot, SEAL);
+            slots.recordSeal(slot, SEAL);
           }
-          return reader.inspectSlot(slot).thenApply(LogReader.SlotState.SEAL::equals);
+          return slots.inspectSlot(slot).thenApply(SlotReader.SlotState.SEAL::equals);
         });
   }
 

@@ -12,6 +12,7 @@ import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.lease.LeaseStore;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads a log's marks, which show how far it reaches and hold its newest batches. */
@@ -31,14 +32,28 @@ final class MarkReader {
   /**
    * Returns the highest marked slot, with the batches of the mark that covers the most. Marks cover
    * prefixes of the log, so no other mark adds to that. The slot is 0 if the log has no marks.
+   * Reads the lease at once, and the marks after {@code start}.
    */
-  CompletableFuture<LogMark> readMergedMark() {
-    return readMergedMark(completedFuture(null));
+  CompletableFuture<LogMark> readMergedMark(CompletableFuture<?> start) {
+    return findWrittenLog()
+        .thenCompose(written -> start.thenCompose(_ -> readMarks(written)))
+        .thenApply(
+            marks -> marks.stream().reduce(LogMark.getDefaultInstance(), MarkReader::mergeMarks));
   }
 
-  /** Reads the lease at once, and the marks after {@code start}. */
-  CompletableFuture<LogMark> readMergedMark(CompletableFuture<?> start) {
-    return findWrittenLog().thenCompose(written -> start.thenCompose(_ -> readMarks(written)));
+  CompletableFuture<List<LogMark>> readMarks() {
+    return findWrittenLog().thenCompose(this::readMarks);
+  }
+
+  /** Like {@link #readMarks()}, but omits the marks that are damaged or missing. */
+  CompletableFuture<List<LogMark>> readIntactMarks() {
+    return findWrittenLog()
+        .thenCompose(written ->
+            Futures.flatMapAll(
+                listKeys(written),
+                key ->
+                    CorruptObjectException.recoverWith(
+                        readMark(key).thenApply(List::of), _ -> completedFuture(List.of()))));
   }
 
   /**
@@ -58,19 +73,13 @@ final class MarkReader {
   }
 
   /**
-   * Merges the marks that {@code written} lists. A mark is deleted only after the lease stops
+   * Reads the marks that {@code written} lists. A mark is deleted only after the lease stops
    * listing it, so a failed read is damage only if the lease still lists the same marks. Otherwise
    * the read is repeated with the current ones.
    */
-  private CompletableFuture<LogMark> readMarks(WrittenLog written) {
+  private CompletableFuture<List<LogMark>> readMarks(WrittenLog written) {
     return CorruptObjectException.recoverWith(
-        Futures.mapAll(
-                LogKeys.listMarkKeys(log, written.getFirstMark(), written.getEndMark()),
-                key -> bucket.read(key, LogMark.parser(), priority))
-            .thenApply(marks ->
-                marks.stream()
-                    .map(Versioned::value)
-                    .reduce(LogMark.getDefaultInstance(), MarkReader::mergeMarks)),
+        Futures.mapAll(listKeys(written), this::readMark),
         corruption ->
             findWrittenLog()
                 .thenCompose(current ->
@@ -78,6 +87,14 @@ final class MarkReader {
                             && current.getEndMark() == written.getEndMark()
                         ? failedFuture(corruption)
                         : readMarks(current)));
+  }
+
+  private List<String> listKeys(WrittenLog written) {
+    return LogKeys.listMarkKeys(log, written.getFirstMark(), written.getEndMark());
+  }
+
+  private CompletableFuture<LogMark> readMark(String key) {
+    return bucket.read(key, LogMark.parser(), priority).thenApply(Versioned::value);
   }
 
   private static LogMark mergeMarks(LogMark first, LogMark second) {
