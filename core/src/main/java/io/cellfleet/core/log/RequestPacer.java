@@ -27,6 +27,12 @@ final class RequestPacer {
   /** A GET costs a twenty-fifth as much as two PUTs, but almost half as much CPU time. */
   static final double BARRIER_PRICE = 4;
 
+  /**
+   * The price falls in proportion to a predicted wait below this one. Only directory buckets and
+   * self-hosted stores are that fast, and their requests cost a quarter as much, or nothing.
+   */
+  private static final double FULL_PRICE_WAIT_MILLIS = 25;
+
   /** The candidates, as multiples of the minimum interval. */
   private static final double[] INTERVAL_FACTORS = {1, 1.2, 1.4, 1.7, 2, 2.4, 2.8, 3.4, 4};
 
@@ -58,6 +64,7 @@ final class RequestPacer {
   private long sampleCount;
 
   private boolean repeatsHelp = true;
+  private double priceFactor = 1;
 
   /** While {@code throttled} returns true, a lone arrival gets only one request. */
   RequestPacer(Supplier<Duration> minInterval, BooleanSupplier throttled, double price) {
@@ -77,6 +84,7 @@ final class RequestPacer {
       Arrays.setAll(
           predictions,
           index -> StrictMath.log(predictWaitMillis(INTERVAL_FACTORS[index] * getMinMillis())));
+      priceFactor = Math.min(1, StrictMath.exp(predictions[0]) / FULL_PRICE_WAIT_MILLIS);
       repeatsHelp =
           predictLoneWaitMillis(REPEATED_ATTEMPT_COUNT)
               < (1 - MIN_REPEAT_GAIN) * predictLoneWaitMillis(1);
@@ -98,7 +106,8 @@ final class RequestPacer {
 
     // The price falls with the square root of the demand, not linearly, so that a lightly loaded
     // fleet is still fast.
-    double minIntervalPrice = price / Math.sqrt(1 + demand.getRate(nowNanos)) / getMinMillis();
+    double demandPerSecond = demand.getRate(nowNanos);
+    double minIntervalPrice = priceFactor * price / Math.sqrt(1 + demandPerSecond) / getMinMillis();
     int bestIndex = 0;
     for (int index = 1; index < INTERVAL_FACTORS.length; index++) {
       if (sampleCount >= SAMPLES_PER_PREDICTION
@@ -106,8 +115,14 @@ final class RequestPacer {
         bestIndex = index;
       }
     }
+    // If the arrivals need fewer requests than that interval permits, spacing them saves nothing.
+    double factor =
+        demandPerSecond * REPEATED_ATTEMPT_COUNT * INTERVAL_FACTORS[bestIndex] * getMinMillis()
+                < 1_000
+            ? 1
+            : INTERVAL_FACTORS[bestIndex];
     return Comparators.max(
-        Duration.ofNanos((long) (INTERVAL_FACTORS[bestIndex] * minInterval.get().toNanos())),
+        Duration.ofNanos((long) (factor * minInterval.get().toNanos())),
         backoff.computeInterval(unconfirmedBytes, nowNanos));
   }
 
@@ -131,7 +146,7 @@ final class RequestPacer {
   /** Predicts the wait of an arrival that gets {@code attemptCount} requests on a quiet log. */
   private double predictLoneWaitMillis(int attemptCount) {
     int count = (int) Math.min(sampleCount, SAMPLE_COUNT);
-    double intervalMillis = INTERVAL_FACTORS[INTERVAL_FACTORS.length - 1] * getMinMillis();
+    double intervalMillis = getMinMillis();
     double totalMillis = 0;
     for (int index = 0; index < count; index++) {
       double waitMillis = Double.POSITIVE_INFINITY;

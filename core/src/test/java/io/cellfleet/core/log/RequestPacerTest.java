@@ -22,12 +22,17 @@ class RequestPacerTest {
   @Test
   void lengthensIntervalAtLowLoad() {
     assertThat(computeIntervalMillis(300, _ -> random.nextDouble(20, 150))).isBetween(3.0, 7.0);
-    assertThat(computeIntervalMillis(0, _ -> random.nextDouble(20, 150))).isEqualTo(10.8);
+    assertThat(computeIntervalMillis(50, _ -> random.nextDouble(20, 150))).isGreaterThan(7.0);
+  }
+
+  @Test
+  void repeatsRequestsOfLoneArrivalAtMinimumInterval() {
+    assertThat(computeIntervalMillis(0, _ -> random.nextDouble(20, 150))).isEqualTo(2.7);
   }
 
   @Test
   void keepsIntervalShortOnFastStore() {
-    assertThat(computeIntervalMillis(500, _ -> random.nextDouble(4, 10))).isLessThan(5);
+    assertThat(computeIntervalMillis(500, _ -> random.nextDouble(4, 10))).isEqualTo(2.7);
     assertThat(pacer.getMinAttemptCount()).isEqualTo(1);
   }
 
