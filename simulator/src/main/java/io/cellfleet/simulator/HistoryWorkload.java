@@ -3,22 +3,13 @@ package io.cellfleet.simulator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Range;
-import io.cellfleet.core.base.async.Futures;
-import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.operations.backup.Backup;
 import io.cellfleet.core.operations.history.ChangeFeed;
 import io.cellfleet.core.operations.history.FeedPosition;
-import io.cellfleet.core.operations.history.HistoryException;
 import io.cellfleet.core.operations.history.HistoryStatus;
-import io.cellfleet.core.storage.bucket.CorruptObjectException;
-import io.cellfleet.core.storage.history.HistorySettings;
-import io.cellfleet.core.storage.settings.SettingsStore;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
-import io.cellfleet.simulator.environment.EventLoop;
-import io.cellfleet.simulator.environment.Host;
 import io.cellfleet.simulator.environment.Nanos;
-import io.cellfleet.simulator.environment.NoUnexpectedException;
 import io.cellfleet.simulator.environment.SeededRandom;
 import io.cellfleet.simulator.environment.SimulatedStore;
 import io.cellfleet.simulator.environment.World;
@@ -36,8 +27,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Turns history on, follows its feed from several snapshots, and backs up past times. */
 final class HistoryWorkload {
@@ -46,10 +35,6 @@ final class HistoryWorkload {
 
   /** Without faults, a cut's time is this accurate. */
   private static final long CUT_ACCURACY_SECONDS = 2;
-
-  /** A process that has only a store. */
-  private record Tool(
-      EventLoop loop, TaskScope scope, io.cellfleet.core.storage.bucket.Bucket bucket) {}
 
   private final class FeedConsumer {
     FeedReplica replica = new FeedReplica(scriptCell);
@@ -60,8 +45,7 @@ final class HistoryWorkload {
   private final ScriptCell scriptCell;
   private final CommittedHistory history;
   private final boolean faultFree;
-  private final Duration retention;
-  private final Tool tool;
+  private final HistoryTool tool;
   private final ChangeFeed feed;
   private final List<FeedConsumer> consumers = new ArrayList<>();
 
@@ -75,32 +59,20 @@ final class HistoryWorkload {
     this.scriptCell = scriptCell;
     this.history = history;
     this.faultFree = faultFree;
-    retention = Duration.ofSeconds(world.random().nextLogUniform(30, 600));
-    Host host = world.createHost("history");
-    var loop = new EventLoop(host.name(), world.queue(), world.trace(), host);
-    var store = new SimulatedStore(world, loop, new SimulatedStore.Listener() {});
-    TaskScope scope = StoredCells.createScope(world, host, loop, store);
-    tool = new Tool(loop, scope, StoredCells.createClient(scope, store));
-    feed = new ChangeFeed(scope, tool.bucket());
+    tool = new HistoryTool(world);
+    feed = tool.feed;
     checksByDate.put(0L, history.startBackup());
   }
 
   /** Returns the time after which a deleted cell's bytes have left the history. */
   long getErasureDelayNanos() {
-    return retention.toNanos() + 10 * Nanos.MINUTE;
+    return tool.retention.toNanos() + 10 * Nanos.MINUTE;
   }
 
   /** The nodes learn of the setting at different times, and so begin under load. */
   void startHistory() {
     SeededRandom random = world.random();
-    runLater(
-        0,
-        () ->
-            new SettingsStore(tool.scope(), tool.bucket())
-                .updateSettings(settings ->
-                    HistorySettings.setRetention(
-                        settings, retention, world.getTrueDateSeconds(), random)),
-        _ -> scheduleBackup());
+    tool.enableHistory(this::scheduleBackup);
     for (int index = 0; index < 3; index++) {
       var consumer = new FeedConsumer();
       consumers.add(consumer);
@@ -135,11 +107,11 @@ final class HistoryWorkload {
         }
       }
     }
-    tool.loop().exit();
+    tool.loop.exit();
   }
 
   private void readPage(FeedConsumer consumer, long delayNanos) {
-    runLater(
+    tool.runLater(
         delayNanos,
         () -> feed.readPage(consumer.position, Duration.ofMillis(300)),
         page -> {
@@ -164,7 +136,7 @@ final class HistoryWorkload {
     if (faultFree) {
       checksByDate.put(world.getTrueDateSeconds() + 1, history.startBackup());
     }
-    runLater(
+    tool.runLater(
         world.random().nextLong(15 * Nanos.SECOND),
         feed::readStatus,
         status ->
@@ -177,26 +149,23 @@ final class HistoryWorkload {
     if (++backupCount > MAX_BACKUPS) {
       return;
     }
-    long firstSeconds = times.lowerEndpoint().getEpochSecond();
-    long dateSeconds =
-        firstSeconds
-            + world.random().nextLong(times.upperEndpoint().getEpochSecond() - firstSeconds + 1);
+    long dateSeconds = tool.pickTime(times).getEpochSecond();
     World copy = World.create(world.queue(), world.trace(), 1_000, world.maxStoreLatencyNanos());
-    var target = new SimulatedStore(copy, tool.loop(), new SimulatedStore.Listener() {});
+    var target = new SimulatedStore(copy, tool.loop, new SimulatedStore.Listener() {});
     // The copy's cells are final before its wait for expiry, which would make backups rare.
     var copied = new CompletableFuture<Backup.Progress>();
     var backup =
         new Backup(
-            tool.scope(),
-            tool.bucket(),
-            StoredCells.createClient(tool.scope(), target),
+            tool.scope,
+            tool.bucket,
+            StoredCells.createClient(tool.scope, target),
             Backup.DEFAULT_BYTES_PER_SECOND,
             progress -> {
               if (progress.expiryDelay().isPositive()) {
                 copied.complete(progress);
               }
             });
-    runLater(
+    tool.runLater(
         0,
         () ->
             backup
@@ -211,35 +180,5 @@ final class HistoryWorkload {
           }
           scheduleBackup();
         });
-  }
-
-  /** Passes nothing to {@code handler} if the history refuses the read. Damage is a violation. */
-  private <T> void runLater(
-      long delayNanos, Supplier<CompletableFuture<T>> operation, Consumer<Optional<T>> handler) {
-    tool.loop()
-        .submit(() ->
-            tool.scope()
-                .spawn(
-                    tool.scope()
-                        .sleep(Duration.ofNanos(delayNanos))
-                        .thenCompose(_ -> operation.get())
-                        .handle((result, failure) -> {
-                          // A violation must be thrown outside of any future.
-                          world.queue().schedule(0, () -> handleResult(result, failure, handler));
-                          return result;
-                        })));
-  }
-
-  private <T> void handleResult(
-      @Nullable T result, @Nullable Throwable failure, Consumer<Optional<T>> handler) {
-    Throwable cause = failure == null ? null : Futures.unwrapFailure(failure);
-    if (cause instanceof CorruptObjectException corruption) {
-      throw new InvariantViolation(
-          FeedReplica.class, "the history has lost an object", corruption.getMessage());
-    }
-    if (cause != null && !(cause instanceof HistoryException)) {
-      throw NoUnexpectedException.createViolation(cause, "history");
-    }
-    handler.accept(Optional.ofNullable(result));
   }
 }

@@ -108,9 +108,7 @@ public final class Simulation {
         new CellCode() {
           @Override
           public TaskExecutor createTaskExecutor(EventLoop loop) {
-            return mode == Scenario.Mode.CHECKOUT
-                ? taskAttempts.createExecutor(loop)
-                : TaskExecutor.NONE;
+            return mode.usesCalls() ? taskAttempts.createExecutor(loop) : TaskExecutor.NONE;
           }
 
           @Override
@@ -187,7 +185,7 @@ public final class Simulation {
       case MESSAGING -> runMessagingPhases();
       case HISTORY -> runHistoryPhases();
       case RESTORE -> runRestorePhases();
-      case CHECKOUT -> runCheckoutPhases();
+      case CHECKOUT, CHECKOUT_HISTORY -> runCheckoutPhases(mode == Scenario.Mode.CHECKOUT_HISTORY);
       default -> {
         // In a long run, replies expire while the faults go on.
         long endNanos =
@@ -276,7 +274,7 @@ public final class Simulation {
     workload.finishRestores();
   }
 
-  private void runCheckoutPhases() {
+  private void runCheckoutPhases(boolean usesHistory) {
     convergence.waitUntilNodesAreReady();
     var workload =
         new CheckoutWorkload(
@@ -284,11 +282,17 @@ public final class Simulation {
             fleet,
             taskAttempts,
             () -> StoredCells.readCells(world.bucket(), CheckoutCell.TYPE));
-    workload.startOrders();
+    Optional<PastCheckouts> cuts =
+        usesHistory
+            ? Optional.of(new PastCheckouts(world, workload::addPastCut))
+            : Optional.empty();
+    cuts.ifPresent(PastCheckouts::startCuts);
+    workload.startOrders(usesHistory);
     runActions();
     checkConvergence();
     clients.stopTraffic();
     workload.finishOrders();
+    cuts.ifPresent(PastCheckouts::stopCuts);
   }
 
   private void stopEveryNode() {

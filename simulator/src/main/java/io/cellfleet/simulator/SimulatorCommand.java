@@ -44,7 +44,7 @@ final class SimulatorCommand implements Callable<Integer> {
   @Option(
       names = "--mode",
       description =
-          "mixed, fencing, ownership, fault_free, subscriptions, corruption, messaging, restore, checkout or history.")
+          "mixed, fencing, ownership, fault_free, subscriptions, corruption, messaging, restore, checkout, history or checkout_history.")
   private Scenario.Mode mode = Scenario.Mode.MIXED;
 
   @Option(

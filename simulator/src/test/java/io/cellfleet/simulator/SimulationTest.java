@@ -30,6 +30,7 @@ class SimulationTest {
     "SUBSCRIPTIONS, 8",
     "RESTORE, 12",
     "HISTORY, 6",
+    "CHECKOUT_HISTORY, 4",
     "CHECKOUT, 12"
   })
   void keepsEveryInvariant(Mode mode, int seedCount) {

@@ -59,6 +59,7 @@ public final class CheckoutWorkload {
   private final boolean restores;
   private final boolean discards;
   private CompletableFuture<Void> restore = completedFuture(null);
+  private boolean restoredPastCut;
   private boolean stopped;
 
   /** {@code cellReader} reads all checkout cells from the bucket, at one instant. */
@@ -78,11 +79,28 @@ public final class CheckoutWorkload {
     discards = !restores && random.drawChoice(Choice.DISCARDED_WORK, 0.2);
   }
 
-  public void startOrders() {
+  /** With {@code usesHistory}, a restore has its cells from {@link #addPastCut}. */
+  public void startOrders(boolean usesHistory) {
     placeOrder();
     if (restores) {
       provider.allowRewind();
-      world.queue().schedule(random.nextLong(20 * meanIntervalNanos), this::takeBackup);
+      if (!usesHistory) {
+        world.queue().schedule(random.nextLong(20 * meanIntervalNanos), this::takeBackup);
+      }
+    }
+  }
+
+  /** Checks the cells of a past time, and may restore them if they have pending work. */
+  public void addPastCut(Map<CellId, CellState> cells) {
+    if (!discards) {
+      new ConsistentCheckouts(cells).checkCut();
+    }
+    if (restores
+        && !restoredPastCut
+        && !cells.values().stream().allMatch(CheckoutWorkload::isIdle)
+        && random.nextBoolean(0.3)) {
+      restoredPastCut = true;
+      startRestore(cells);
     }
   }
 

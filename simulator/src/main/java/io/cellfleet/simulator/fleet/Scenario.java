@@ -83,7 +83,17 @@ public record Scenario(
     /**
      * The faults of one of the first three modes, with the change feed and backups of past times.
      */
-    HISTORY
+    HISTORY,
+    /** Like {@link #CHECKOUT}, with a cut of the history at each second, and restores of one. */
+    CHECKOUT_HISTORY;
+
+    public boolean usesCalls() {
+      return this == CHECKOUT || this == CHECKOUT_HISTORY;
+    }
+
+    boolean usesHistory() {
+      return this == HISTORY || this == CHECKOUT_HISTORY;
+    }
   }
 
   /**
@@ -131,7 +141,7 @@ public record Scenario(
             ? Tuning.DEFAULT
             : mode == Mode.MESSAGING || mode == Mode.RESTORE || mode == Mode.HISTORY
                 ? drawTuning(random, Tuning.DEFAULT.maxCellBytes(), drawMessageLimits(random))
-                : mode == Mode.CHECKOUT
+                : mode.usesCalls()
                     ? drawTuning(random, Tuning.DEFAULT.maxCellBytes(), drawCallLimits(random))
                     : drawTuning(random, maxCellBytes, MessageLimits.DEFAULT),
         random.nextBoolean() || random.isForced(Choice.SMALL_MEMORY)
@@ -142,10 +152,10 @@ public record Scenario(
         random.nextLogUniform(4 * Nanos.MILLISECOND, 150 * Nanos.MILLISECOND),
         load,
         drawFaultKinds(mode, random),
-        random.nextInt(3, targeted || mode == Mode.HISTORY ? 10 : 50),
+        random.nextInt(3, targeted || mode.usesHistory() ? 10 : 50),
         random.nextLogUniform(2 * Nanos.SECOND, 20 * Nanos.SECOND),
-        !targeted && random.nextBoolean(0.02) && mode != Mode.HISTORY,
-        mode == Mode.CHECKOUT
+        !targeted && random.nextBoolean(0.02) && !mode.usesHistory(),
+        mode.usesCalls()
             || mode == Mode.RESTORE
             || mode == Mode.HISTORY
             || !random.drawChoice(Choice.POSTPONED_FINALIZATION, 0.3));
