@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * a refused connection, so only its open connections are waited for.
  *
  * <p>Invariant: the delay lasts at least as long as a configured {@code --shutdown-delay}. Only the
- * default ends early, once the clients have left.
+ * default ends early, once the clients have left, and only the default is extended for event streams.
  *
  * <p>Not thread-safe. The event loop owns each instance.
  */
@@ -30,6 +30,10 @@ final class ShutdownDelay {
 
   private static final Duration DEFAULT_DELAY = Duration.ofSeconds(2);
   private static final Duration MAX_DETECTION_TIME = NodeServer.DRAIN_DEADLINE.minusSeconds(1);
+
+  /** The limit up to which the end of many event streams extends the default delay. */
+  private static final Duration MAX_STREAM_PERIOD = Duration.ofSeconds(10);
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final long startNanos = System.nanoTime();
@@ -37,7 +41,9 @@ final class ShutdownDelay {
   private final @Nullable Duration configuredDelay;
   private final HttpServer cellServer;
   private final List<ReadinessEndpoint> endpoints;
-  private final Duration detectionTime;
+
+  /** The detection time, or else the period in which the event streams end, if that is longer. */
+  private final Duration minDelay;
 
   /** Begins the delay, and makes {@code cellServer} end each connection with its next response. */
   ShutdownDelay(
@@ -52,7 +58,7 @@ final class ShutdownDelay {
     this.cellServer = cellServer;
     endpoints = List.of(cellReadiness, adminReadiness);
     // Checks of the admin port get no estimate, because most of them route no traffic.
-    detectionTime =
+    Duration detectionTime =
         Comparators.min(
             MAX_DETECTION_TIME,
             Collections.max(
@@ -62,9 +68,10 @@ final class ShutdownDelay {
                     adminReadiness.getDeclaredDetectionTime())));
     cellServer.beginStop(
         /* awaitsNewConnections= */ endpoints.stream().anyMatch(ReadinessEndpoint::isPolled));
-    streams.beginStop(
-        Comparators.max(detectionTime, Objects.requireNonNullElse(configuredDelay, Duration.ZERO)),
-        Comparators.max(detectionTime, Objects.requireNonNullElse(configuredDelay, DEFAULT_DELAY)));
+    minDelay =
+        streams.beginStop(
+            Comparators.max(detectionTime, Objects.requireNonNullElse(configuredDelay, Duration.ZERO)),
+            Comparators.max(detectionTime, Objects.requireNonNullElse(configuredDelay, MAX_STREAM_PERIOD)));
   }
 
   CompletableFuture<Void> awaitEnd() {
@@ -82,7 +89,7 @@ final class ShutdownDelay {
     if (hasEnded(
         Duration.ofNanos(System.nanoTime() - startNanos),
         configuredDelay,
-        detectionTime,
+        minDelay,
         traffic)) {
       ended.complete(null);
     } else {
@@ -93,7 +100,7 @@ final class ShutdownDelay {
   static boolean hasEnded(
       Duration elapsed,
       @Nullable Duration configuredDelay,
-      Duration detectionTime,
+      Duration minDelay,
       Traffic traffic) {
     if (Duration.ZERO.equals(configuredDelay)) {
       return true;
@@ -103,7 +110,7 @@ final class ShutdownDelay {
     // Before a health check has failed, a silence can only be a pause of the clients.
     boolean endsEarly =
         configuredDelay == null && traffic.haveClientsLeft() && !traffic.isPolledAsReady();
-    return elapsed.compareTo(detectionTime) >= 0
+    return elapsed.compareTo(minDelay) >= 0
         && (endsEarly || (isDelayOver && traffic.hasCeased()));
   }
 }

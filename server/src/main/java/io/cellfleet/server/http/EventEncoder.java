@@ -30,17 +30,26 @@ final class EventEncoder {
    * would never reconnect after the problem's own status.
    */
   static FullHttpResponse createRefusal(Problem problem) {
-    return Responses.create(HttpResponseStatus.OK, CONTENT_TYPE, encodeProblem(problem));
+    // The load balancer has not noticed the stop yet, but may choose another node next time.
+    int retryMillis =
+        problem.equals(ConnectionProblems.NODE_STOPPING)
+            ? ThreadLocalRandom.current().nextInt(20, 100)
+            : chooseBackoffMillis();
+    return Responses.create(HttpResponseStatus.OK, CONTENT_TYPE, encodeProblem(problem, retryMillis));
   }
 
   /**
-   * Returns a random delay, so that the clients of a failed cell do not reconnect together. A
-   * stopping node ends its streams one by one, and other nodes are ready, so that delay is short.
+   * Returns the last event of a stream. A stopping node has already spread the ends of its streams,
+   * so their clients reconnect at once.
    */
-  private static int chooseRetryMillis(Problem problem) {
-    return problem.equals(ConnectionProblems.NODE_STOPPING)
-        ? ThreadLocalRandom.current().nextInt(20, 100)
-        : ThreadLocalRandom.current().nextInt(500, 2_000);
+  static ByteBuf encodeEnd(Problem problem) {
+    return encodeProblem(
+        problem, problem.equals(ConnectionProblems.NODE_STOPPING) ? 1 : chooseBackoffMillis());
+  }
+
+  /** Returns a random delay, so that the clients of a failed cell do not reconnect together. */
+  private static int chooseBackoffMillis() {
+    return ThreadLocalRandom.current().nextInt(500, 2_000);
   }
 
   static ByteBuf encodeResult(ByteBufAllocator allocator, CellReply result) {
@@ -55,9 +64,9 @@ final class EventEncoder {
     return event.writeByte('\n').writeByte('\n');
   }
 
-  static ByteBuf encodeProblem(Problem problem) {
+  private static ByteBuf encodeProblem(Problem problem, int retryMillis) {
     return Unpooled.wrappedBuffer(
-        encodeText("event: problem\nretry: " + chooseRetryMillis(problem) + "\ndata: "),
+        encodeText("event: problem\nretry: " + retryMillis + "\ndata: "),
         problem.toResponse().content(),
         encodeText("\n\n"));
   }

@@ -193,7 +193,7 @@ final class EventStream {
     }
     ByteBuf output =
         hasSentHead
-            ? EventEncoder.encodeProblem(
+            ? EventEncoder.encodeEnd(
                 route.authorization() == null ? problem : problem.withoutInternalDetail())
             : encodeResponse(problem.toResponse());
     channel.writeAndFlush(output).addListener(ChannelFutureListener.CLOSE);

@@ -27,8 +27,11 @@ public final class EventStreams {
   /** The heap that a stream's connection and subscription occupy. */
   static final int STREAM_BYTES = 2 << 10;
 
-  private static final Duration STOP_PERIOD_PER_STREAM = Duration.ofMillis(1);
-  private static final Duration MAX_STOP_PERIOD = Duration.ofSeconds(10);
+  /** The reconnections per second that a stop causes at each other node, whose JVM may be cold. */
+  private static final int RECONNECTION_RATE_PER_PEER = 500;
+
+  /** The same for all other nodes together, because a load balancer gets each reconnection too. */
+  private static final int MAX_RECONNECTION_RATE = 4_000;
 
   final Node node;
   final MemoryPool memory;
@@ -45,27 +48,36 @@ public final class EventStreams {
   }
 
   /**
-   * Ends each stream at a random time in the second half of a period, when a load balancer has
-   * probably noticed the stop. The node serves for {@code minPeriod} in any case. Many streams
-   * extend the period up to {@code maxPeriod}, so that their reconnections are no burst.
+   * Ends each stream at a random time of a period, so that the reconnections are no burst. Call it
+   * on the event loop.
+   *
+   * @param minPeriod the time for which the node serves in any case. No stream ends in its first
+   *     half, in which a load balancer may not have noticed the stop
+   * @param maxPeriod the limit up to which many streams extend the period
+   * @return the period, for which the node must go on serving
    */
-  public void beginStop(Duration minPeriod, Duration maxPeriod) {
+  public Duration beginStop(Duration minPeriod, Duration maxPeriod) {
+    Duration start = minPeriod.dividedBy(2);
+    Duration spread = computeSpread(streamCount.get(), node.listRoutes().size() - 1);
     long periodNanos =
-        Math.clamp(
-            streamCount.get() * STOP_PERIOD_PER_STREAM.toNanos(),
-            minPeriod.toNanos(),
-            maxPeriod.toNanos());
-    long spreadNanos = Math.min(periodNanos / 2, MAX_STOP_PERIOD.toNanos());
+        Math.clamp(start.plus(spread).toNanos(), minPeriod.toNanos(), maxPeriod.toNanos());
     streamsByLoop.forEach((ioLoop, loopStreams) ->
         NodeEventLoop.runOnLoop(
             ioLoop,
             () -> {
               for (EventStream stream : loopStreams.streams) {
                 long delayNanos =
-                    periodNanos - ThreadLocalRandom.current().nextLong(spreadNanos + 1);
+                    ThreadLocalRandom.current().nextLong(start.toNanos(), periodNanos + 1);
                 var _ = ioLoop.schedule(stream::endForStop, delayNanos, TimeUnit.NANOSECONDS);
               }
             }));
+    return Duration.ofNanos(periodNanos);
+  }
+
+  /** Returns the time in which {@code peerCount} nodes can accept {@code streamCount} streams. */
+  static Duration computeSpread(int streamCount, int peerCount) {
+    int rate = Math.min(peerCount * RECONNECTION_RATE_PER_PEER, MAX_RECONNECTION_RATE);
+    return rate <= 0 ? Duration.ZERO : Duration.ofSeconds(streamCount).dividedBy(rate);
   }
 
   /** Counts a new stream until {@link #releaseStream}, or returns why it is refused. */
