@@ -8,6 +8,7 @@ import io.cellfleet.server.token.TokenClaims;
 import io.cellfleet.server.token.TokenVerifier;
 import io.cellfleet.server.token.Verification;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -65,7 +66,11 @@ final class TokenCommandTest {
             TokenClaims.DEFAULT_ISSUER,
             TokenClaims.DEFAULT_AUDIENCE,
             InstantSource.system())) {
-      return ((Verification.Valid) verifier.verifyToken(result.stdout().strip()).join()).claims();
+      return ((Verification.Valid)
+              verifier
+                  .verifyToken(result.stdout().strip(), InetAddress.getLoopbackAddress())
+                  .join())
+          .claims();
     }
   }
 }

@@ -55,10 +55,12 @@ record Problem(HttpResponseStatus status, String code, String detail, Map<String
 
   /**
    * Returns this problem for a caller with a scoped token, which must not learn an exception's
-   * message or an object's key.
+   * message, an object's key, or the names of methods outside its grants.
    */
   Problem withoutInternalDetail() {
-    return status.code() == 500 || (status.code() == 503 && !code.equals("node_stopping"))
+    return status.code() == 500
+            || code.equals("unknown_method")
+            || (status.code() == 503 && !code.equals("node_stopping"))
         ? new Problem(
             status, code, "Details are only given to a caller with the API token", headers)
         : this;

@@ -10,6 +10,8 @@ import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.ReferenceCountUtil;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,9 +107,14 @@ final class ScopedTokenHandler extends ChannelInboundHandlerAdapter {
 
   private void verifyRequest(
       ChannelHandlerContext context, HttpRequest request, Credential credential) {
+    // A channel that is already closed may have no address.
+    InetAddress sender =
+        context.channel().remoteAddress() instanceof InetSocketAddress remote
+            ? remote.getAddress()
+            : InetAddress.getLoopbackAddress();
     CompletableFuture<ScopedRequest> verified =
         verifier
-            .verifyToken(credential.token())
+            .verifyToken(credential.token(), sender)
             .thenApply(verification ->
                 new ScopedRequest(request, credential.uri(), verification, verifier));
     if (verified.isDone()) {

@@ -27,10 +27,14 @@ public record TokenClaims(Principal principal, List<Grant> grants, Instant expir
   /** Throws {@link IllegalArgumentException} without a subject, or for too many grants. */
   public TokenClaims {
     grants = List.copyOf(grants);
-    // An unpaired surrogate would reach the cell as '?', and so could name another subject.
+    // An unpaired surrogate would reach the cell as '?', and so could name another subject or
+    // attribute value.
     checkArgument(
         !principal.subject().isEmpty() && UTF_8.newEncoder().canEncode(principal.subject()),
         "Expected a subject of valid Unicode that is not empty");
+    checkArgument(
+        principal.attributes().values().stream().allMatch(UTF_8.newEncoder()::canEncode),
+        "Expected attributes of valid Unicode");
     checkArgument(
         grants.size() <= MAX_GRANT_COUNT,
         "Expected at most %s grants, got %s",

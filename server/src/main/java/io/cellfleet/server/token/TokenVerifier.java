@@ -2,6 +2,7 @@ package io.cellfleet.server.token;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.nimbusds.jose.JOSEException;
@@ -13,6 +14,7 @@ import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import io.cellfleet.executor.ProcessMemory;
 import io.cellfleet.server.reload.ReloadingFile;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.ParseException;
@@ -22,12 +24,10 @@ import java.time.InstantSource;
 import java.util.Date;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a token is valid only before its expiry time and while its key is in the set,
  * whether or not it is cached. Signatures are checked on a bounded pool, so forged tokens take no
- * time from the event loop and delay no cached token.
+ * time from the event loop and delay no cached token. Senders take turns there, so one sender's
+ * forged tokens do not exclude the new tokens of others.
  *
  * <p>Thread-safe.
  */
@@ -45,6 +46,15 @@ public final class TokenVerifier implements AutoCloseable {
 
   private static final int MAX_QUEUED_TOKENS = 1_000;
 
+  /**
+   * Nimbus skips other characters in a signature. With them, one token would have unlimited valid
+   * variants, which could evict all others from the cache.
+   */
+  private static final CharMatcher TOKEN_CHARACTERS =
+      CharMatcher.inRange('a', 'z')
+          .or(CharMatcher.inRange('A', 'Z'))
+          .or(CharMatcher.anyOf("0123456789-_."));
+
   /** A cached token and its parsed claims, in bytes for each character of the token. */
   private static final int CACHE_BYTES_PER_CHARACTER = 4;
 
@@ -52,6 +62,7 @@ public final class TokenVerifier implements AutoCloseable {
   private final DefaultJWTClaimsVerifier<?> claimsVerifier;
   private final ReloadingFile<String, VerificationKeys> keys;
   private final ExecutorService pool;
+  private final FairExecutor executor;
   private final Cache<String, Verification.Valid> validTokens =
       CacheBuilder.newBuilder()
           .maximumWeight(ProcessMemory.TOKEN_CACHE_BYTES)
@@ -82,17 +93,16 @@ public final class TokenVerifier implements AutoCloseable {
             json -> new VerificationKeys(jwksFile, json));
     int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
     pool =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            0,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(MAX_QUEUED_TOKENS),
-            Thread.ofPlatform().daemon().name("token-verifier-", 0).factory());
+        Executors.newFixedThreadPool(
+            threadCount, Thread.ofPlatform().daemon().name("token-verifier-", 0).factory());
+    executor = new FairExecutor(pool, MAX_QUEUED_TOKENS);
   }
 
-  /** The result is already complete for a cached token. It never fails. */
-  public CompletableFuture<Verification> verifyToken(String token) {
+  /**
+   * Verifies a token that {@code sender} has presented. The result never fails, and is already
+   * complete for a cached token.
+   */
+  public CompletableFuture<Verification> verifyToken(String token, InetAddress sender) {
     if (token.length() > TokenClaims.MAX_TOKEN_BYTES) {
       return completedFuture(
           new Verification.Invalid(
@@ -104,7 +114,8 @@ public final class TokenVerifier implements AutoCloseable {
       return completedFuture(cached);
     }
     try {
-      return CompletableFuture.supplyAsync(() -> verifyAndCache(token), pool);
+      return CompletableFuture.supplyAsync(
+          () -> verifyAndCache(token), task -> executor.submitTask(sender, task));
     } catch (RejectedExecutionException _) {
       return completedFuture(new Verification.Overloaded());
     }
@@ -146,6 +157,10 @@ public final class TokenVerifier implements AutoCloseable {
     Verification cached = findCachedVerification(token);
     if (cached != null) {
       return cached;
+    }
+    if (!TOKEN_CHARACTERS.matchesAllOf(token)) {
+      return new Verification.Invalid(
+          "The token has a character other than '.' and those of Base64url without padding");
     }
     try {
       Verification verification = verifySignatureAndClaims(SignedJWT.parse(token));

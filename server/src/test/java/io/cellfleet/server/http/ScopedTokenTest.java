@@ -149,6 +149,7 @@ final class ScopedTokenTest extends EventStreamFixture {
           "exp":1000600     | "exp":1003700               | at most 3600 s
           "exp":1000600     | "exp":1000600,"nbf":1000300 | before use time
           "merchant":"m7"   | "merchant":7                | merchant
+          "merchant":"m7"   | "merchant":"\\ud800"        | attributes
           "idPrefix":"m7:"  | "idPrefix":"m7"             | punctuation
           "id":"c1"         | "id":"c1","idPrefix":""     | exactly the members
           "id":"c1",        | ''                          | exactly the members
@@ -184,6 +185,7 @@ final class ScopedTokenTest extends EventStreamFixture {
         List.of(
             new PlainObject(new Payload(CLAIMS)).serialize(),
             unsignedPart,
+            token + "!",
             unsignedPart + "A".repeat(86),
             unsignedPart + otherToken.substring(otherToken.lastIndexOf('.') + 1),
             signPayload(JWSAlgorithm.ES256, new ECDSASigner(foreignKey), CLAIMS),
@@ -330,6 +332,16 @@ final class ScopedTokenTest extends EventStreamFixture {
     RawHttpClient stream = openTokenStream();
     sendFailure(ErrorKind.CELL_FAILED, "cell_exception");
     assertThat(stream.readEvent()).contains("cell_exception").doesNotContain("secret");
+  }
+
+  @Test
+  void listsValidMethodNamesOnlyForApiToken() throws IOException {
+    String target = "GET /v1/cells/cart/c1/missing";
+
+    Response scoped = fetchWithToken(target, token);
+    assertProblem(scoped, 404, "unknown_method");
+    assertThat(scoped.body()).doesNotContain("add");
+    assertThat(fetchResponse(target, "", API_TOKEN).body()).contains("add");
   }
 
   @Test
