@@ -59,7 +59,7 @@ export class Subscription<Value> {
       parser.feed(chunk);
       for (const message of messages.splice(0)) {
         if (message.event === "problem") {
-          const failure = this.context.transport.recoverFromExpiry(classifyProblem(target, message.data));
+          const failure = this.context.transport.replaceRefusedToken(classifyProblem(target, message.data));
           failure.retryAfterMs = failure.error.code === "token_expired" ? 0 : retryMs;
           return failure;
         }

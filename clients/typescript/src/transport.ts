@@ -77,7 +77,7 @@ export class Transport {
     const timer = new RequestTimer(signal);
     try {
       const response = await timer.limitWait(this.#startRequest(request, timer).then(readResponse), this.#timeoutMs);
-      return response.status === 401 ? this.recoverFromExpiry(classifyResponse(request.target, response)) : response;
+      return response.status === 401 ? this.replaceRefusedToken(classifyResponse(request.target, response)) : response;
     } catch (cause) {
       return this.#describeFailure(request, cause);
     } finally {
@@ -93,7 +93,7 @@ export class Transport {
       const response = await timer.limitWait(this.#startRequest({ ...request, headers }, timer), this.#timeoutMs);
       if (response.status !== 200 || !response.headers.get("Content-Type")?.startsWith(headers.Accept)) {
         const refusal = await timer.limitWait(readResponse(response), this.#timeoutMs);
-        yield this.recoverFromExpiry(classifyResponse(request.target, refusal));
+        yield this.replaceRefusedToken(classifyResponse(request.target, refusal));
         return;
       }
       const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
@@ -111,22 +111,26 @@ export class Transport {
     }
   }
 
-  /** Makes `failure` retryable if its cause is an expired token that can be replaced. */
-  recoverFromExpiry(failure: AttemptFailure): AttemptFailure {
-    failure.isRetryable ||= failure.error.code === "token_expired" && this.#tokens.discardToken();
+  /** Makes `failure` retryable if its cause is an expired or revoked token that can be replaced. */
+  replaceRefusedToken(failure: AttemptFailure): AttemptFailure {
+    failure.isRetryable ||= this.#tokens.discardRefusedToken(failure.error.code);
     return failure;
   }
 
   async #startRequest(request: HttpRequest, timer: RequestTimer): Promise<Response> {
     const authorization = await this.#tokens.createHeaders();
     // A browser's fetch throws if it is called as a method of another object.
-    return this.#fetch.call(undefined, this.#baseUrl + request.target, {
+    const response = await this.#fetch.call(undefined, this.#baseUrl + request.target, {
       method: request.body === undefined ? "GET" : "POST",
       headers: { ...authorization, ...request.headers },
       body: request.body,
       redirect: "manual",
       signal: timer.controller.signal,
     });
+    if (response.ok) {
+      this.#tokens.recordAcceptance();
+    }
+    return response;
   }
 
   #describeFailure(request: HttpRequest, cause: unknown): AttemptFailure {

@@ -3,6 +3,7 @@ import { test } from "node:test";
 import { FleetClient } from "../src/index.js";
 
 const EXPIRED = { status: 401, code: "token_expired", detail: "", retryable: false };
+const INVALID = { ...EXPIRED, code: "invalid_token" };
 
 /** Returns an event stream that stays open after `text`, until its request is aborted. */
 function createStream(text: string, request?: RequestInit): Response {
@@ -38,6 +39,28 @@ await test("fetches a new token when that of a stream or a query has expired", a
   }
   assert.equal((await cell.sendQuery("getTotal")).value, 8);
   assert.deepEqual(tokens, ["Bearer token1", "Bearer token2", "Bearer token2", "Bearer token3"]);
+});
+
+await test("fetches a new token when its key is removed, but fails at once if no token was ever accepted", async () => {
+  let tokenCount = 0;
+  const responses = [
+    () => Response.json(INVALID, { status: 401 }),
+    (request?: RequestInit) =>
+      createStream(`id: 1\ndata: 7\n\nevent: problem\ndata: ${JSON.stringify(INVALID)}\n\n`, request),
+    (request?: RequestInit) => createStream("id: 2\ndata: 8\n\n", request),
+  ];
+  const cell = new FleetClient("http://127.0.0.1:1", {
+    fetchToken: () => Promise.resolve(`token${++tokenCount}`),
+    fetch: (_, request) => Promise.resolve(responses.shift()?.(request) ?? Response.error()),
+  }).getCell("cart", "alice");
+
+  await assert.rejects(cell.sendQuery("getTotal"), { code: "invalid_token" });
+  for await (const event of cell.subscribeToQuery("getTotal")) {
+    if (event.value === 8) {
+      break;
+    }
+  }
+  assert.equal(tokenCount, 3);
 });
 
 for (const ending of ["an abort", "leaving the loop"]) {
