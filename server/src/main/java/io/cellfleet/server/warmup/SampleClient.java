@@ -1,14 +1,18 @@
 package io.cellfleet.server.warmup;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.executor.Application;
 import io.cellfleet.server.eventloop.NodeEventLoop;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
@@ -27,7 +31,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * Sends an application's sample requests over HTTP, in a closed loop. A connection is not reopened.
+ * Sends an application's sample requests over HTTP, in a closed loop, and holds subscriptions. A
+ * connection that fails is not reopened.
  *
  * <p>Thread-safe. Its own event loop creates the requests.
  */
@@ -39,16 +44,24 @@ final class SampleClient implements AutoCloseable {
   /** Enough for the loops over a shard's cells to be compiled. */
   private static final int RARE_CELL_COUNT = 2000;
 
+  /** Subscriptions that end at their first event, and are then replaced. */
+  private static final int SHORT_SUBSCRIPTIONS_PER_NODE = 2;
+
   private final NodeEventLoop loop = new NodeEventLoop();
   private final RandomGenerator random = new SplittableRandom();
   private final Queue<CellRequest> samples = new ArrayDeque<>();
   private final LongAdder answerCount;
+  private final LongAdder eventCount;
   private final Application application;
   private final String authorization;
 
-  /** Counts results and rejections, which only cell code produces, in {@code answerCount}. */
-  SampleClient(Application application, String token, LongAdder answerCount) {
+  /**
+   * Counts results and rejections, which only cell code produces, in {@code answerCount}, and the
+   * first events of subscriptions in {@code eventCount}.
+   */
+  SampleClient(Application application, String token, LongAdder answerCount, LongAdder eventCount) {
     this.answerCount = answerCount;
+    this.eventCount = eventCount;
     this.application = application;
     authorization = "Bearer " + token;
   }
@@ -57,6 +70,10 @@ final class SampleClient implements AutoCloseable {
   void startCellRequests(InetSocketAddress cellAddress) {
     for (int index = 0; index < CONNECTIONS_PER_NODE; index++) {
       openConnection(cellAddress, Stream.generate(this::createCellRequest));
+    }
+    openSubscription(cellAddress, /* endsAtFirstEvent= */ false);
+    for (int index = 0; index < SHORT_SUBSCRIPTIONS_PER_NODE; index++) {
+      openSubscription(cellAddress, /* endsAtFirstEvent= */ true);
     }
   }
 
@@ -74,11 +91,31 @@ final class SampleClient implements AutoCloseable {
   }
 
   private void openConnection(InetSocketAddress address, Stream<HttpRequest> requests) {
+    connectHandler(address, new RequestSender(requests.iterator()));
+  }
+
+  private void openSubscription(InetSocketAddress address, boolean endsAtFirstEvent) {
+    connectHandler(address, new EventReader(address, endsAtFirstEvent));
+  }
+
+  private void connectHandler(InetSocketAddress address, ChannelHandler handler) {
     loop.execute(() -> {
       Channel channel = loop.openSocket();
-      channel.pipeline().addLast(new HttpClientCodec(), new RequestSender(requests.iterator()));
+      channel.pipeline().addLast(new HttpClientCodec(), handler);
       channel.connect(address);
     });
+  }
+
+  private String chooseRareId() {
+    return "rare-" + random.nextInt(RARE_CELL_COUNT);
+  }
+
+  private void sendRequest(ChannelHandlerContext context, HttpRequest request) {
+    request
+        .headers()
+        .add(HttpHeaderNames.HOST, "localhost")
+        .add(HttpHeaderNames.AUTHORIZATION, authorization);
+    context.writeAndFlush(request, context.voidPromise());
   }
 
   private HttpRequest createCellRequest() {
@@ -91,7 +128,7 @@ final class SampleClient implements AutoCloseable {
         switch (random.nextInt(4)) {
           case 0 -> "hot";
           case 1 -> sample.getId();
-          default -> "rare-" + random.nextInt(RARE_CELL_COUNT);
+          default -> chooseRareId();
         };
     String path = "/v1/cells/" + sample.getType() + "/" + id + "/" + sample.getMethod();
     if (!sample.getCommand()) {
@@ -149,12 +186,40 @@ final class SampleClient implements AutoCloseable {
         context.close();
         return;
       }
-      HttpRequest request = requests.next();
-      request
-          .headers()
-          .add(HttpHeaderNames.HOST, "localhost")
-          .add(HttpHeaderNames.AUTHORIZATION, authorization);
-      context.writeAndFlush(request, context.voidPromise());
+      sendRequest(context, requests.next());
+    }
+  }
+
+  private final class EventReader extends SimpleChannelInboundHandler<HttpContent> {
+    private final InetSocketAddress address;
+    private final boolean endsAtFirstEvent;
+
+    EventReader(InetSocketAddress address, boolean endsAtFirstEvent) {
+      super(HttpContent.class);
+      this.address = address;
+      this.endsAtFirstEvent = endsAtFirstEvent;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      String id = endsAtFirstEvent ? chooseRareId() : "hot";
+      HttpRequest request = createGet("/v1/cells/sample/" + id + "/getTotal");
+      request.headers().add(HttpHeaderNames.ACCEPT, HttpHeaderValues.TEXT_EVENT_STREAM);
+      sendRequest(context, request);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpContent chunk) {
+      if (endsAtFirstEvent && chunk.content().toString(US_ASCII).startsWith("id: ")) {
+        context.close();
+        eventCount.increment();
+        openSubscription(address, /* endsAtFirstEvent= */ true);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
     }
   }
 }

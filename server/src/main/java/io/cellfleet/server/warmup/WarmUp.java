@@ -43,6 +43,7 @@ public final class WarmUp implements AutoCloseable {
   private final CompletableFuture<Void> stopSignal = new CompletableFuture<>();
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private final LongAdder answerCount = new LongAdder();
+  private final LongAdder eventCount = new LongAdder();
   private final ThreadGroup threadGroup = new WarmUpThreads();
 
   private WarmUp() {}
@@ -75,6 +76,11 @@ public final class WarmUp implements AutoCloseable {
     return answerCount.sum();
   }
 
+  /** Returns the number of subscriptions that have had their first event so far. */
+  long getEventCount() {
+    return eventCount.sum();
+  }
+
   /** Completes normally when the warm-up has ended or failed. */
   public CompletableFuture<Void> getCompletion() {
     return completion;
@@ -98,7 +104,7 @@ public final class WarmUp implements AutoCloseable {
     try {
       TemporaryStore store = stores.startStore(secret);
       try (var _ = store.server();
-          var client = new SampleClient(application, secret, answerCount);
+          var client = new SampleClient(application, secret, answerCount, eventCount);
           var fleet =
               new TemporaryFleet(application, store.endpoint(), secret, client, stopSignal)) {
         fleet.runRollingDeploy();

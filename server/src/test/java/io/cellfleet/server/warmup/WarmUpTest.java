@@ -58,6 +58,7 @@ final class WarmUpTest {
     try (warmUp) {
       warmUp.preloadClasses(application);
       await().atMost(TIMEOUT).until(() -> warmUp.getAnswerCount() >= 5000);
+      await().atMost(TIMEOUT).until(() -> warmUp.getEventCount() >= 10);
       assertThat(warmUp.getCompletion()).isNotDone();
       assertThat(listThreadNames()).contains("warm-up", "cell-worker");
     }
