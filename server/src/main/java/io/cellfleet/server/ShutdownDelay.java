@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * a refused connection, so only its open connections are waited for.
  *
  * <p>Invariant: the delay lasts at least as long as a configured {@code --shutdown-delay}. Only the
- * default ends early, once the clients have left, and only the default is extended for event streams.
+ * default ends early, once the clients have left, and only the default is extended for event
+ * streams.
  *
  * <p>Not thread-safe. The event loop owns each instance.
  */
@@ -70,8 +71,10 @@ final class ShutdownDelay {
         /* awaitsNewConnections= */ endpoints.stream().anyMatch(ReadinessEndpoint::isPolled));
     minDelay =
         streams.beginStop(
-            Comparators.max(detectionTime, Objects.requireNonNullElse(configuredDelay, Duration.ZERO)),
-            Comparators.max(detectionTime, Objects.requireNonNullElse(configuredDelay, MAX_STREAM_PERIOD)));
+            Comparators.max(
+                detectionTime, Objects.requireNonNullElse(configuredDelay, Duration.ZERO)),
+            Comparators.max(
+                detectionTime, Objects.requireNonNullElse(configuredDelay, MAX_STREAM_PERIOD)));
   }
 
   CompletableFuture<Void> awaitEnd() {
@@ -87,10 +90,7 @@ final class ShutdownDelay {
             cellServer.haveClientsLeft(),
             endpoints.stream().anyMatch(ReadinessEndpoint::isPolledAsReady));
     if (hasEnded(
-        Duration.ofNanos(System.nanoTime() - startNanos),
-        configuredDelay,
-        minDelay,
-        traffic)) {
+        Duration.ofNanos(System.nanoTime() - startNanos), configuredDelay, minDelay, traffic)) {
       ended.complete(null);
     } else {
       loop.schedule(POLL_INTERVAL, () -> pollEnd(ended));
@@ -98,10 +98,7 @@ final class ShutdownDelay {
   }
 
   static boolean hasEnded(
-      Duration elapsed,
-      @Nullable Duration configuredDelay,
-      Duration minDelay,
-      Traffic traffic) {
+      Duration elapsed, @Nullable Duration configuredDelay, Duration minDelay, Traffic traffic) {
     if (Duration.ZERO.equals(configuredDelay)) {
       return true;
     }
@@ -110,7 +107,6 @@ final class ShutdownDelay {
     // Before a health check has failed, a silence can only be a pause of the clients.
     boolean endsEarly =
         configuredDelay == null && traffic.haveClientsLeft() && !traffic.isPolledAsReady();
-    return elapsed.compareTo(minDelay) >= 0
-        && (endsEarly || (isDelayOver && traffic.hasCeased()));
+    return elapsed.compareTo(minDelay) >= 0 && (endsEarly || (isDelayOver && traffic.hasCeased()));
   }
 }

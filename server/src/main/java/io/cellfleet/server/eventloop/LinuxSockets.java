@@ -47,6 +47,17 @@ public final class LinuxSockets {
   }
 
   /**
+   * Makes the kernel accept output for {@code connection} only while it has fewer than {@code
+   * maxBytes} that it has not sent. By default it buffers up to 4 MiB for a peer that does not
+   * read.
+   */
+  public static void limitUnsentBytes(Channel connection, long maxBytes) {
+    if (connection instanceof EpollSocketChannel socket && socket.isOpen()) {
+      socket.config().setTcpNotSentLowAt(maxBytes);
+    }
+  }
+
+  /**
    * Returns the time since {@code connection} last received data, or else since its handshake. It
    * is zero if unknown.
    */

@@ -35,7 +35,8 @@ final class EventEncoder {
         problem.equals(ConnectionProblems.NODE_STOPPING)
             ? ThreadLocalRandom.current().nextInt(20, 100)
             : chooseBackoffMillis();
-    return Responses.create(HttpResponseStatus.OK, CONTENT_TYPE, encodeProblem(problem, retryMillis));
+    return Responses.create(
+        HttpResponseStatus.OK, CONTENT_TYPE, encodeProblem(problem, retryMillis));
   }
 
   /**

@@ -6,6 +6,7 @@ import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.server.eventloop.AdmissionQueue;
+import io.cellfleet.server.eventloop.LinuxSockets;
 import io.cellfleet.server.eventloop.OverloadShedder;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class EventStream {
   /** Below the read timeouts of proxies, and lets both sides notice a dead connection. */
   private static final Duration COMMENT_INTERVAL = Duration.ofSeconds(15);
+
+  /** An event in the socket's buffer cannot be skipped, and its memory is in no budget. */
+  private static final int MAX_UNSENT_SOCKET_BYTES = 4 << 10;
 
   private final HttpServer server;
   private final Channel channel;
@@ -83,6 +87,7 @@ final class EventStream {
             server.loop.execute(nodeSide::cancelSubscription);
           }
         });
+    LinuxSockets.limitUnsentBytes(channel, MAX_UNSENT_SOCKET_BYTES);
     server.admissionQueue.submitRequest(
         AdmissionQueue.Source.CLIENT, route.query().tenantHash(), nodeSide);
   }

@@ -9,6 +9,7 @@ import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.server.testing.RawHttpClient;
 import io.cellfleet.server.testing.RawHttpClient.Response;
 import io.cellfleet.server.testing.TestConfigs;
+import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class EventStreamTest extends EventStreamFixture {
@@ -139,6 +141,10 @@ final class EventStreamTest extends EventStreamFixture {
           Integer.valueOf(slow.readEvent().lines().findFirst().orElseThrow().substring(4)));
     }
     assertThat(versions).isSorted().doesNotHaveDuplicates().hasSizeLessThan(200);
+    if (Epoll.isAvailable()) {
+      // The default limit of a send buffer, 4 MiB, has room for 20 results.
+      assertThat(versions).hasSizeLessThan(10);
+    }
   }
 
   @Test
@@ -151,9 +157,18 @@ final class EventStreamTest extends EventStreamFixture {
     server.beginStop(/* awaitsNewConnections= */ false);
     streams.beginStop(Duration.ZERO, Duration.ofSeconds(2));
 
-    assertThat(client.readEvent()).startsWith("event: problem\nretry: ").contains("node_stopping");
+    assertThat(client.readEvent())
+        .startsWith("event: problem\nretry: 1\n")
+        .contains("node_stopping");
     assertThat(client.isClosedByServer()).isTrue();
     assertRefusal(fetchResponse(QUERY, "", ACCEPT_EVENTS), "node_stopping");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2, 0", "4000, 0, 0", "4000, 2, 4000", "4000, 59, 1000"})
+  void spreadsReconnectionsOverMoreTimeForFewerPeers(
+      int streamCount, int peerCount, long expectedMillis) {
+    assertThat(EventStreams.computeSpread(streamCount, peerCount)).hasMillis(expectedMillis);
   }
 
   @Test
