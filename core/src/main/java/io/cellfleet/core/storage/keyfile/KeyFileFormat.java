@@ -20,11 +20,11 @@ public final class KeyFileFormat {
 
   private static final Pattern KEY_PATTERN = Pattern.compile(PREFIX + "(\\d{12})-[0-9a-f]{16}");
 
-  record EncodedFile(LayerFile file, List<RunIndex.Block> blocks, ByteString body) {}
+  public record EncodedFile(LayerFile file, List<RunIndex.Block> blocks, ByteString body) {}
 
   private KeyFileFormat() {}
 
-  static String formatKey(long expiryDateSeconds, String randomId) {
+  public static String formatKey(long expiryDateSeconds, String randomId) {
     return "%s%012d-%s".formatted(PREFIX, expiryDateSeconds, randomId);
   }
 
@@ -36,7 +36,7 @@ public final class KeyFileFormat {
         : OptionalLong.empty();
   }
 
-  static EncodedFile encodeFile(String key, List<KeyEntry> sorted, int blockEntryCount) {
+  public static EncodedFile encodeFile(String key, List<KeyEntry> sorted, int blockEntryCount) {
     var container = new IndexedFile(key);
     for (List<KeyEntry> entries : Lists.partition(sorted, blockEntryCount)) {
       container.addBlock(

@@ -20,7 +20,7 @@ import java.util.List;
  * <p>An ownership record lists the file as a {@link Layer} with one summary handle. An <em>opened
  * </em> layer has a handle for each block instead, like a layer of format 1.
  */
-final class CellFileFormat {
+public final class CellFileFormat {
   /** The cells of a block share their upper hash bits, from which the filter selects a bucket. */
   private static final long FILTER_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -39,7 +39,7 @@ final class CellFileFormat {
                   .build(),
               ByteString.copyFrom(Longs.toByteArray(first.getHash()))
                   .concat(first.getPageStartKey()),
-              block.stream().mapToLong(change -> change.getHash() * FILTER_MULTIPLIER).toArray())
+              block.stream().mapToLong(change -> computeFilterHash(change.getHash())).toArray())
           .setLastHash(block.getLast().getHash())
           .setWakeupDateSeconds(findEarliestWakeup(block));
     }
@@ -56,6 +56,11 @@ final class CellFileFormat {
                     .setWakeupDateSeconds(findEarliestWakeup(sorted)))
             .build();
     return new EncodedFile(summary, buildOpenedLayer(key, container.buildIndex()), body);
+  }
+
+  /** Returns the value that a block's filter holds for the cell with {@code cellHash}. */
+  public static long computeFilterHash(long cellHash) {
+    return cellHash * FILTER_MULTIPLIER;
   }
 
   /** Returns the earliest positive wakeup date of {@code changes}, or 0. */
@@ -80,7 +85,7 @@ final class CellFileFormat {
   static boolean passesFilter(BlockHandle block, long hash) {
     return block.getEntryCount() == 0
         || BlockFilter.mayContain(
-            block.getFilter().toByteArray(), block.getEntryCount(), hash * FILTER_MULTIPLIER);
+            block.getFilter().toByteArray(), block.getEntryCount(), computeFilterHash(hash));
   }
 
   private static List<List<CellChange>> groupIntoBlocks(List<CellChange> sorted, int blockBytes) {
