@@ -25,7 +25,9 @@ import java.util.stream.Stream;
  */
 final class CounterLoad {
   private static final ByteString KEY = ByteString.copyFromUtf8("count");
-  private static final ByteString PADDING = ByteString.copyFrom(new byte[200]);
+
+  /** With this, 15,000 writes per second nearly fill one shared log, as those of rumbold do. */
+  private static final ByteString PADDING = ByteString.copyFrom(new byte[100]);
 
   private final Actor controller;
   private final RandomGenerator random;

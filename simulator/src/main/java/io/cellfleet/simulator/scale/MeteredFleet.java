@@ -103,7 +103,7 @@ final class MeteredFleet {
 
   void startDeploy() {
     releaseNumber++;
-    pendingStops.addAll(processes);
+    processes.stream().limit(options.deployNodeCount).forEach(pendingStops::add);
     stopNextNode(/* restart= */ true);
   }
 

@@ -1,6 +1,7 @@
 package io.cellfleet.simulator.scale;
 
 import io.cellfleet.core.base.config.Tuning;
+import java.time.Duration;
 import picocli.CommandLine.Option;
 
 /** The parameters of a run. They do not change once the command line is parsed. */
@@ -24,6 +25,15 @@ final class ScaleOptions {
       names = "--max-unavailable",
       description = "The number of nodes that drain or restart at once.")
   int maxUnavailable = 1;
+
+  @Option(names = "--deploy-nodes", description = "A deploy ends after this many nodes.")
+  int deployNodeCount = Integer.MAX_VALUE;
+
+  @Option(
+      names = "--checkpoint-seconds",
+      description =
+          "The checkpoint interval before its scaling, so that a small fleet can have that of a large one.")
+  long checkpointSeconds = Tuning.DEFAULT.checkpointInterval().toSeconds();
 
   @Option(names = "--steady-seconds", description = "The simulated duration of the steady phase.")
   int steadySeconds = 60;
@@ -82,7 +92,7 @@ final class ScaleOptions {
         defaults.blockBytes() / FULL_REQUEST_RATE * requestRate,
         defaults.largeRecordBytes(),
         defaults.checkpointBytes() * requestRate / FULL_REQUEST_RATE,
-        defaults.checkpointInterval(),
+        Duration.ofSeconds(checkpointSeconds),
         defaults.sharedLogBytesPerSecond() * requestRate / FULL_REQUEST_RATE,
         defaults.hotShardRequestRate(),
         defaults.maxSmallFleetSize(),

@@ -142,7 +142,11 @@ final class ThrottledStore {
       current.throttledRequests.addAmount(label, 1);
       return new StoreResult.Throttled();
     }
-    (isRead ? current.storeReads : current.storeWrites).addAmount(label, cost);
+    if (request instanceof StoreRequest.Delete(List<String> keys)) {
+      keys.forEach(key -> current.storeWrites.addAmount("DELETE:" + getPrefix(key), 1));
+    } else {
+      (isRead ? current.storeReads : current.storeWrites).addAmount(label, 1);
+    }
     StoreResult result = bucket.applyRequest(request);
     if (result instanceof StoreResult.Stored) {
       if (request instanceof StoreRequest.Create create) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -17,28 +18,21 @@ class ScaleRunTest {
     new LogSummary().captureLog();
   }
 
-  @Test
-  void keepsRequestsPerNodeFlatWhenTheFleetIsSixTimesLarger() {
-    Measurements small = runAfterFormation(20, ScaleRun.Phase.STEADY);
-    Measurements large = runAfterFormation(120, ScaleRun.Phase.STEADY);
-
-    assertThat(large.storeWrites.getSum() / 6.0).isBetween(1.0, 1.1 * small.storeWrites.getSum());
-    assertThat(large.storeReads.getSum() / 6.0).isBetween(1.0, 1.1 * small.storeReads.getSum());
-    assertThat(large.peerCalls.getSum() / 6.0).isBetween(1.0, 1.1 * small.peerCalls.getSum());
-  }
-
   /** A cost that is quadratic for the fleet would be four times as high per node. */
   @Test
-  void keepsCostOfCrashesPerNodeFlatWhenTheFleetIsFourTimesLarger() {
-    Map<String, Double> small = measureCrashCostsPerNode(30, /* shardDepth= */ 9);
-    Map<String, Double> large = measureCrashCostsPerNode(120, /* shardDepth= */ 11);
+  void keepsCostsPerNodeFlatWhenTheFleetIsFourTimesLarger() {
+    Map<String, Double> small = measureCostsPerNode(16, /* shardDepth= */ 8);
+    Map<String, Double> large = measureCostsPerNode(64, /* shardDepth= */ 10);
 
-    small.forEach((name, cost) -> assertThat(large.get(name)).as(name).isBetween(0.1, 1.6 * cost));
+    small.forEach((name, cost) ->
+        assertThat(large.get(name))
+            .as(name)
+            .isBetween(0.1, (name.startsWith("steady") ? 1.1 : 1.6) * cost));
   }
 
   @Test
   void givesEqualFiguresWithAnyNumberOfThreads() {
-    assertThat(deployWithThreads(3)).isEqualTo(deployWithThreads(1));
+    assertThat(formWithThreads(3)).isEqualTo(formWithThreads(1));
   }
 
   @Test
@@ -53,25 +47,45 @@ class ScaleRunTest {
     assertThatIllegalStateException().isThrownBy(() -> concurrentIncrement.accept(1));
   }
 
-  private static Map<String, Double> measureCrashCostsPerNode(int nodeCount, int shardDepth) {
-    var options = new ScaleOptions();
-    options.nodeCount = nodeCount;
-    options.shardDepth = shardDepth;
-    options.requestRate = 5;
-    options.quietSeconds = 1;
+  private static Map<String, Double> measureCostsPerNode(int nodeCount, int shardDepth) {
+    ScaleOptions options = createOptions(nodeCount, shardDepth);
+    options.deployNodeCount = nodeCount / 8;
+    options.maxUnavailable = nodeCount / 8;
     var run = new ScaleRun(options);
     Measurements start = runPhase(run, ScaleRun.Phase.FORM);
+    Measurements deploy = runPhase(run, ScaleRun.Phase.DEPLOY);
+    Measurements steady = runPhase(run, ScaleRun.Phase.STEADY);
     Measurements restart = runPhase(run, ScaleRun.Phase.CRASH_ALL);
     Measurements crash = runPhase(run, ScaleRun.Phase.CRASH_THIRD);
+    assertThat(deploy.clientErrors.getSum() + steady.clientErrors.getSum()).isZero();
+    // The requests of the shared logs do not depend on the fleet's size, and would hide the others.
+    long logWriteCount =
+        Stream.of("PUT:logs", "PUT:marks", "DELETE:logs")
+            .mapToLong(steady.storeWrites::getSum)
+            .sum();
     return Maps.transformValues(
-        Map.of(
+        Map.<String, Number>of(
+            "steady writes", (steady.storeWrites.getSum() - logWriteCount) / steady.seconds,
+            "steady reads", steady.storeReads.getSum() / steady.seconds,
+            "steady calls", steady.peerCalls.getSum() / steady.seconds,
             "lease reads of a start", start.storeReads.getSum("GET:leases"),
             "shard listings of a start", start.storeWrites.getSum("LIST:shards") + nodeCount,
+            "lease reads of a deploy", deploy.storeReads.getSum("GET:leases"),
             "lease reads of a restart", restart.storeReads.getSum("GET:leases"),
             "record reads of a restart", restart.storeReads.getSum("GET:shards"),
             "reads of a crash", crash.storeReads.getSum(),
             "statuses of a crash", crash.peerCalls.getSum("STATUS")),
-        total -> (double) total / nodeCount);
+        total -> total.doubleValue() / nodeCount);
+  }
+
+  private static ScaleOptions createOptions(int nodeCount, int shardDepth) {
+    var options = new ScaleOptions();
+    options.nodeCount = nodeCount;
+    options.shardDepth = shardDepth;
+    options.requestRate = 5;
+    options.steadySeconds = 8;
+    options.quietSeconds = 1;
+    return options;
   }
 
   private static Measurements runPhase(ScaleRun run, ScaleRun.Phase phase) {
@@ -81,24 +95,13 @@ class ScaleRunTest {
     return result;
   }
 
-  private static String deployWithThreads(int threadCount) {
+  /** A broadcast to this many nodes runs them in parallel. */
+  private static String formWithThreads(int threadCount) {
+    var run = new ScaleRun(createOptions(40, /* shardDepth= */ 9));
     try (var pool = new ForkJoinPool(threadCount)) {
-      return CompletableFuture.supplyAsync(() -> runAfterFormation(40, ScaleRun.Phase.DEPLOY), pool)
+      return CompletableFuture.supplyAsync(() -> runPhase(run, ScaleRun.Phase.FORM), pool)
           .join()
           .formatReport();
     }
-  }
-
-  private static Measurements runAfterFormation(int nodeCount, ScaleRun.Phase phase) {
-    var options = new ScaleOptions();
-    options.nodeCount = nodeCount;
-    options.requestRate = 10;
-    options.steadySeconds = 45;
-    options.maxUnavailable = 8;
-    var run = new ScaleRun(options);
-    runPhase(run, ScaleRun.Phase.FORM);
-    Measurements result = runPhase(run, phase);
-    assertThat(result.clientErrors.getSum()).isZero();
-    return result;
   }
 }

@@ -47,8 +47,8 @@ public final class OrphanScanner implements RouteRepair {
   private static final Duration CLAIM_DELAY_PER_RANK = Duration.ofMillis(1_200);
 
   /**
-   * {@code CLAIM_DELAY_PER_RANK} is multiplied by {@code orphanCount} divided by this value,
-   * because each further rank that becomes due costs one read per orphan.
+   * {@code rankClockNanos} runs slower by {@code orphanCount} divided by this value, because each
+   * further rank that becomes due costs one read per orphan.
    */
   private static final int ORPHANS_PER_DELAY = 256;
 
@@ -90,7 +90,9 @@ public final class OrphanScanner implements RouteRepair {
 
   /** The progress on one route. A newer route of the shard starts afresh. */
   private static final class Orphan {
+    /** By {@code rankClockNanos}. */
     final long sinceNanos;
+
     long attemptNanos;
     boolean requested;
 
@@ -118,7 +120,18 @@ public final class OrphanScanner implements RouteRepair {
   private long startNanos;
   private boolean awaitsRecoveries;
 
-  /** When this node last saw a joining peer, within {@link #PEER_JOIN_TIMEOUT}. */
+  /**
+   * The clock of the ranks' delays. Time that passed while there were many orphans never counts in
+   * full, or all ranks would become due for the last ones together.
+   */
+  private long rankClockNanos;
+
+  private long scanNanos;
+
+  /**
+   * When this node last saw a joining peer within {@link #PEER_JOIN_TIMEOUT}, by {@code
+   * rankClockNanos}.
+   */
   private long peerJoinNanos;
 
   OrphanScanner(
@@ -143,7 +156,7 @@ public final class OrphanScanner implements RouteRepair {
 
   public void startTimers() {
     startNanos = scope.readNanos();
-    peerJoinNanos = startNanos;
+    scanNanos = startNanos;
     membership.addListener(_ -> scanTask.requestRun());
     scope.repeat(SCAN_INTERVAL, this::scanRoutes);
     scanRoutes();
@@ -191,6 +204,9 @@ public final class OrphanScanner implements RouteRepair {
   }
 
   private void scanRoutes() {
+    long nowNanos = scope.readNanos();
+    rankClockNanos += (nowNanos - scanNanos) / Math.max(1, orphanCount / ORPHANS_PER_DELAY);
+    scanNanos = nowNanos;
     Set<String> absentOwners =
         routes.getOwners().stream().filter(this::isAbsent).collect(Collectors.toSet());
     boolean allOwnRoutesServed =
@@ -208,12 +224,12 @@ public final class OrphanScanner implements RouteRepair {
     orphans = LinkedHashMap.newLinkedHashMap(orphaned.size());
     for (Route route : orphaned) {
       orphans.put(
-          route, requireNonNullElseGet(previous.get(route), () -> new Orphan(scope.readNanos())));
+          route, requireNonNullElseGet(previous.get(route), () -> new Orphan(rankClockNanos)));
     }
     orphanCount = orphans.values().stream().filter(orphan -> orphan.failure == null).count();
     if (!scope.hasElapsed(startNanos, PEER_JOIN_TIMEOUT)
         && membership.getMembers().stream().anyMatch(Member::isJoining)) {
-      peerJoinNanos = scope.readNanos();
+      peerJoinNanos = rankClockNanos;
     }
     awaitsRecoveries =
         !scope.hasElapsed(startNanos, RECOVERY_TIMEOUT)
@@ -329,10 +345,9 @@ public final class OrphanScanner implements RouteRepair {
   }
 
   private int computeDueRank(long sinceNanos) {
-    long delayNanos = CLAIM_DELAY_PER_RANK.toNanos() * Math.max(1, orphanCount / ORPHANS_PER_DELAY);
     return resolvingShards.size() >= MAX_CONCURRENT_FALLBACKS
         ? 0
-        : (int) ((scope.readNanos() - sinceNanos) / delayNanos);
+        : (int) ((rankClockNanos - sinceNanos) / CLAIM_DELAY_PER_RANK.toNanos());
   }
 
   /**
