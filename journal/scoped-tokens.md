@@ -24,7 +24,24 @@ The API token opens every cell, so no browser could call a fleet, and each shop 
 - The input that waits for a verification was outside every budget, although its sender may have no valid token. One read of tiny pipelined requests
   can decode to an estimated megabyte. It now counts toward the connection's memory. This was found by reading, and has no test.
 
+## Independent check
+
+A model that had not written this code read it, and then sent 3,450 requests to two real nodes: 69 targets, which covered every route of both APIs and 40 odd
+spellings of paths, with five HTTP methods and five ways to present a token. None reached a cell, the change feed or an admin route outside its grants.
+
+| Tried | Result |
+| --- | --- |
+| One idempotency key from the API token, two subjects and two tokens of one subject, for a result, a deferred reply and a recorded 500 | Each subject got only its own outcome. A token without the method's grant got 403, and 422 through another method |
+| A foreign key, a key embedded in the header, `none`, unknown critical headers, an expiry in milliseconds, deeply nested JSON | 401 |
+| A subscribed query that starts to read the principal after a write, and catches the exception | The stream ended with `not_subscribable` |
+| The expiry of a stream's token | The stream ended |
+| A fleet with a node of 60a4fa4 | 401 at that node, and `feature_unavailable` at the new one until the finalization |
+| A flood of forged tokens; a valid token with a suffix | [Broke](bugs/http/forged-token-queue.md); fixed |
+| The removal of a key | The TypeScript client [never recovered](bugs/client/revoked-token.md); fixed |
+| A grant for a method that does not exist | The 404 listed all methods of the type; fixed |
+| An attribute with an unpaired surrogate | It was accepted, and protobuf encodes it as `?`; now refused, like such a subject |
+
 ## Open
 
-- Forged tokens can fill the verifier's queue of 1,000, after which new tokens get 429. Cached tokens and the API token are unaffected.
-- The cost of a verification has not been measured, and only the model that wrote this code has tried to break it.
+- Nimbus multiplies `exp` by 1,000 without a check for overflow. A signed `exp` of 2^61 s plus the current time counts as the current time. Only a signer can cause that.
+- The cost of one verification has not been measured.

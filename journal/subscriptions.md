@@ -17,7 +17,7 @@ must reveal only durable state, survive the move or failure of the cell's owner,
 | The interval of confirmations | 2 s; or 1 s | 1 s. Staleness counts from the sending of a poll, so it reaches two intervals in a healthy fleet. With 2 s, a failover that takes 4 s would have come close to the limit of 9 s |
 | The body's framing | Chunks; or the end of the connection | The end of the connection. One encoded buffer then serves every subscriber and HTTP/1.0 proxies, and a client discards an incomplete event anyway |
 | `Accept` with both JSON and events | Subscribe; or query | Query. Generated clients list every type of the OpenAPI document. For the same reason the stream has the result's schema there, so that generated types do not become unions |
-| When a stopping node ends its streams | Over a fixed 10 s; or within its shutdown delay | In the second half of the delay, at 1 ms per stream. The default delay is 2 s, so a fixed period would have delayed the stop or ended most streams at once |
+| When a stopping node ends its streams | Over a fixed 10 s; within its shutdown delay; or at a rate | At 500 a second for each other node, which extends the default delay up to 10 s. The first version used the second half of the delay; see "Reconnections in a deploy" |
 
 ## What went wrong
 
@@ -56,9 +56,40 @@ The steady p99 is the limit of one evaluation in 100 ms. **At 2,500 requests/s, 
 a second, to nodes that were short of CPU time and refused some commands too. In the run with 6,000 streams, a reconnection took 334 ms at the median and 1.9 s at p90, and 2.1 s at the median
 for the 11% that first got a 429. A fleet in which a stop moves a sixtieth of the streams has not been measured. In the pause, only streams on the paused node itself ended.
 
-One node held 10,000 streams. The target of 15,000 could not be tried, because the machine's limit of 20,000 file descriptors allows a node 10,400.
+## Reconnections in a deploy
+
+A later run with 6,000 streams had a deploy p99 of 231 ms. Of its 65 events that took over 150 ms, 44 were the first of a reconnection. Each stop ended all
+its streams within one second, up to 4,600 of them, and half of those went to a JVM that had been ready for one second. Their first reads took 700 ms at the median
+at the worst moment, against 50-100 ms at the first stop. Before that, each client had waited for `retry`, 60 ms at the median.
+
+Now a stop ends its streams at a rate that depends on the number of peers, and tells their clients to reconnect after 1 ms. That alone gave 98 ms in one run.
+The warm-up also opens streams now. With both, in three alternating runs on 8 cores each:
+
+| Deploy, in ms unless stated | Before | After |
+| --- | --- | --- |
+| 6,000 streams: to event, p99 | 284, 420, 480 | 97, 99, 92 |
+| Write p99 | 221, 215, 279 | 167, 189, 158 |
+| Duration, s | 27.1-28.1 | 27.3-28.4 |
+| 10,000 streams, half on a hot cell: to event, p99 | 1,312, 867, 1,127 | 546, 703, 458 |
+| Write p99 | 922, 535, 587 | 236, 200, 138 |
+| Refused requests | 3,963, 1,279, 2,540 | 21, 0, 0 |
+| Duration, s | 30.2-31.4 | 34.3-34.8 |
+| No streams: write p99 | 112, 111, 114 | 123, 108, 109 |
+
+One node with a heap of 2 GiB held 15,000 streams, and sent 75,000 events a second with a p99 of 140-145 ms and about 1.8 cores. A limit of 20,000 file descriptors
+allows a node only 10,400 streams, so all these runs used a build with smaller reserves of descriptors. The product's reserves are unchanged.
+
+## Independent check
+
+A model that had not written this code read it, and held 40 streams on real nodes through splits and joins, a deletion and recreation, a restore, an eviction, an alarm,
+the kill, pause and drain of an owner, and a pause of the store. After each, every stream had the last write and increasing ids. None had ended at the end of the run, and
+none showed a write while the store was paused. A query that takes 700 ms, longer than a confirmation waits, also delivered its last result.
+
+`spec/subscriptions.pml` models the confirmations. It found no fault, and each of its nine variants fails.
+
+What broke: [stalled readers held kernel memory](bugs/http/stream-socket-buffers.md), the burst of reconnections above, and the manual's `EventSource` example, which
+stopped for good after a proxy's 502.
 
 ## Open
 
-- The warm-up does not exercise subscriptions, so a new node meets its first streams with cold code.
 - A subscriber of a paused entry node waits until that resumes, or for its client's silence timeout of 20 s or more.

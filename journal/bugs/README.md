@@ -136,6 +136,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 - [The documented load balancers refused valid requests](http/balancer-request-limits.md)
 - [Two short pauses make a half-loaded node refuse requests](http/consecutive-pauses.md)
+- [Forged tokens delayed and excluded valid ones](http/forged-token-queue.md)
+- [A stalled subscriber held 3 MB of kernel memory](http/stream-socket-buffers.md)
 - [HAProxy with TCP checks failed requests when two nodes restarted at once](http/haproxy-concurrent-restarts.md)
 - [HAProxy with TCP checks failed requests while it still counted restarted nodes as down](http/haproxy-late-rise.md)
 - [Health checks without a token took the request budget](http/health-check-budget.md)
@@ -168,6 +170,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 ## The Java client and generated clients
 
+- [The TypeScript client kept a revoked token for ever](client/revoked-token.md)
 - [A very long `attemptTimeout` made calls hang](client/client-attempt-timeout-overflow.md)
 - [The client could not decode a map whose keys collide](client/client-colliding-map-keys.md)
 - [A request that a proxy delayed applied its command twice](client/client-delayed-request.md)

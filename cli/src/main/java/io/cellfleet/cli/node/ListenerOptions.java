@@ -66,7 +66,7 @@ final class ListenerOptions extends OptionGroup {
       names = "--shutdown-delay",
       paramLabel = "DURATION",
       description =
-          "The least time for which the node serves after SIGTERM makes /readyz fail. It then serves until traffic ceases, unless this is 0. Default: 2s, or less once steady clients have left.")
+          "The least time for which the node serves after SIGTERM makes /readyz fail. It then serves until traffic ceases, unless this is 0. Default: 2s, less once steady clients have left, or up to 10s with many event streams.")
   @Nullable Duration shutdownDelay;
 
   @Option(
