@@ -117,16 +117,14 @@ public final class LogSealer {
                 .addAll(seals)
                 .build(),
             Function.identity())
-        .thenCombine(
-            listedRead,
-            (sealed, read) -> {
+        .thenCompose(sealed ->
+            listedRead.thenCompose(read -> {
               int lateCount = sealed.lastIndexOf(false) + 1;
               return read && lateCount <= maxLateCount
                   ? reader.readBatches(
                       new Extent(listed.floorSlot(), listed.lastSlot() + lateCount), mark)
                   : sealAndReadIntact();
-            })
-        .thenCompose(Function.identity());
+            }));
   }
 
   private CompletableFuture<LogContent> repairIfDamaged(CompletableFuture<LogContent> read) {
