@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * began, it includes no more increments than were sent, and no two increments return one value.
  */
 final class CounterLoad {
-  private static final ByteString KEY = ByteString.copyFromUtf8("count");
+  static final ByteString KEY = ByteString.copyFromUtf8("count");
 
   /** With this, 15,000 writes per second nearly fill one shared log, as those of rumbold do. */
   private static final ByteString PADDING = ByteString.copyFrom(new byte[100]);

@@ -49,7 +49,7 @@ final class MeteredFleet {
     this.settings =
         new SimulatedNodes.Settings(
             "zone",
-            /* memoryLimitBytes= */ 1L << 30,
+            options.memoryLimitBytes,
             Duration.ofNanos(2_700_000),
             options.buildTuning(),
             /* postponesFinalization= */ false);

@@ -7,7 +7,7 @@ import picocli.CommandLine.Option;
 /** The parameters of a run. They do not change once the command line is parsed. */
 final class ScaleOptions {
   /** The request rate per node for which {@link Tuning#DEFAULT} applies unchanged. */
-  private static final int FULL_REQUEST_RATE = 500;
+  static final int FULL_REQUEST_RATE = 500;
 
   @Option(names = "--nodes", description = "The initial number of nodes.")
   int nodeCount = 60;
@@ -81,6 +81,8 @@ final class ScaleOptions {
 
   @Option(names = "--seed", description = "Determines every event of the run.")
   long seed;
+
+  long memoryLimitBytes = 1L << 30;
 
   Tuning buildTuning() {
     Tuning defaults = Tuning.DEFAULT;

@@ -19,6 +19,7 @@ import io.cellfleet.simulator.environment.Bucket;
 import io.cellfleet.simulator.environment.Nanos;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -39,6 +40,7 @@ final class ThrottledStore {
   private final Bucket bucket = new Bucket(PAGE_SIZE);
   private RateLimit writeLimit;
   private RateLimit readLimit;
+  private BiFunction<StoreRequest, StoreResult, StoreResult> resultFilter = (_, result) -> result;
 
   ThrottledStore(
       int limitPercent,
@@ -97,6 +99,16 @@ final class ThrottledStore {
     }
   }
 
+  void addObject(String key, ByteString body) {
+    bucket.putObject(key, body);
+    ownership.observeWrite(key, body);
+  }
+
+  /** Makes {@code filter} replace the result of each admitted request. */
+  void setResultFilter(BiFunction<StoreRequest, StoreResult, StoreResult> filter) {
+    resultFilter = filter;
+  }
+
   void enableHistory() {
     FleetSettings settings =
         FleetSettings.newBuilder()
@@ -147,7 +159,7 @@ final class ThrottledStore {
     } else {
       (isRead ? current.storeReads : current.storeWrites).addAmount(label, 1);
     }
-    StoreResult result = bucket.applyRequest(request);
+    StoreResult result = resultFilter.apply(request, bucket.applyRequest(request));
     if (result instanceof StoreResult.Stored) {
       if (request instanceof StoreRequest.Create create) {
         ownership.observeWrite(create.key(), create.body());
