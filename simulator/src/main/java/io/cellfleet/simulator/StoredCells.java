@@ -83,7 +83,8 @@ final class StoredCells {
         };
     var store = new SimulatedStore(world, loop, writeDetector);
     TaskScope scope = createScope(world, host, loop, store);
-    return new BucketReader(scope, createClient(scope, store));
+    // No recovery can advance while this reader's queue runs.
+    return new BucketReader(scope, createClient(scope, store), /* awaitsRecovery= */ false);
   }
 
   /** Returns the scope of a process that has only a store. */

@@ -83,8 +83,18 @@ public final class BucketReader {
   private final OwnershipStore ownership;
   private final LayerStore layers;
   private final ExpiryHorizon horizon;
+  private final boolean awaitsRecovery;
 
   public BucketReader(TaskScope scope, Bucket bucket) {
+    this(scope, bucket, /* awaitsRecovery= */ true);
+  }
+
+  /**
+   * @param awaitsRecovery if false, provisional records are omitted. That suits only a bucket whose
+   *     segments are known to be intact, since none of those records is then acknowledged
+   */
+  public BucketReader(TaskScope scope, Bucket bucket, boolean awaitsRecovery) {
+    this.awaitsRecovery = awaitsRecovery;
     this.scope = scope;
     this.bucket = bucket;
     this.leases = new LeaseStore(scope, bucket);
@@ -199,7 +209,7 @@ public final class BucketReader {
             : certain;
     return certain.thenCompose(records ->
         possible.thenCompose(possibleRecords ->
-            possibleRecords.size() == records.size()
+            possibleRecords.size() == records.size() || !awaitsRecovery
                 ? completedFuture(new UnresolvedLog(owner, records))
                 : awaitRecovery(owner, startNanos)));
   }
