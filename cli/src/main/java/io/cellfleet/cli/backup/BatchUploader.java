@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * as its {@link UploadWindow} admits. Each instance serves one call of {@link #uploadRequests}.
  */
 final class BatchUploader {
-  private static final int MAX_BATCH_REQUESTS = 192;
+  private static final int MAX_BATCH_REQUESTS = 384;
 
   /** A larger request is a batch by itself. */
   private static final int MAX_BATCH_BYTES = 512 << 10;

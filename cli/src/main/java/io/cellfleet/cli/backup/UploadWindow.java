@@ -12,7 +12,7 @@ import java.util.Queue;
  * the last {@link #MEASUREMENT_PERIOD}. A request is always admitted alone. Thread-safe.
  */
 final class UploadWindow {
-  /** A request is a batch of up to 192 cells. */
+  /** A request is a batch of up to 384 cells. */
   private static final int MAX_REQUEST_COUNT = 16;
 
   private static final int MIN_LIMIT_BYTES = 1 << 20;

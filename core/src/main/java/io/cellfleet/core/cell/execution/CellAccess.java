@@ -77,14 +77,18 @@ public final class CellAccess {
    * Returns a cell's state for a wakeup, or nothing if the cell cannot be read now. A state with an
    * outbox entry is returned once it is committed and ownership is confirmed. Any other is returned
    * at once, because the commands for alarms, continuations and tasks check the state themselves.
+   *
+   * @param ownershipConfirmed whether {@code generation} has been confirmed since {@code
+   *     deadlineDateSeconds} was computed
    */
   public CompletableFuture<Optional<CellState>> readWakeupState(
-      CellId cellId, long generation, long deadlineDateSeconds) {
+      CellId cellId, long generation, long deadlineDateSeconds, boolean ownershipConfirmed) {
     ForwardRequest attempt =
         ForwardRequest.newBuilder()
             .setCellHash(cellId.hash())
             .setGeneration(generation)
             .setDeadlineDateSeconds(deadlineDateSeconds)
+            .setSkipsOwnershipCheck(ownershipConfirmed)
             .build();
     long nowNanos = scope.readNanos();
     var invocation =

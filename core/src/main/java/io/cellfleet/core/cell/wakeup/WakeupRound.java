@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -41,12 +42,18 @@ final class WakeupRound {
   /** A receiver runs its messages one at a time, so a page is divided among up to this many. */
   private static final int MAX_PAGE_DIVISOR = 4;
 
+  /** Safety needs no such limit, but an older proof would leave its commands too little time. */
+  private static final int MAX_PROOF_AGE_SECONDS = 2;
+
   /** Receivers whose commands have outlived their wakeup. */
   private record SlowReceivers(Set<Long> hashes, CompletableFuture<List<CellError>> errors) {
     boolean hasSucceeded() {
       return errors.isDone() && errors.resultNow().isEmpty();
     }
   }
+
+  /** The cell had {@code generation} at some time after {@code deadlineSeconds} was computed. */
+  record OwnershipProof(long generation, long deadlineSeconds) {}
 
   private final CommandBudget.Share alarmBudget;
   private final CommandBudget.Share messageBudget;
@@ -90,6 +97,9 @@ final class WakeupRound {
   /** Whether the latest wakeup left work that did not fit in its pages. */
   private boolean truncated;
 
+  /** From the latest acknowledgement. Passed on to the next round. */
+  private Optional<OwnershipProof> ownershipProof = Optional.empty();
+
   private long readVersion = Long.MAX_VALUE;
   private long nextAlarmDateSeconds = Long.MAX_VALUE;
 
@@ -121,12 +131,28 @@ final class WakeupRound {
     Alarm first = failedAlarms.isEmpty() ? Alarm.getDefaultInstance() : nextFirstAlarm;
     var next = new WakeupRound(alarmBudget, messageBudget, first, firstReceiverHash, slowReceivers);
     next.pageRepeated = pageRepeated;
+    next.ownershipProof = ownershipProof;
     next.defectiveAlarms.addAll(Sets.intersection(defectiveAlarms, failedAlarms));
     return next;
   }
 
   CommandBudget.Share getBudget(CellRequestOrBuilder command) {
     return command.hasAlarmName() ? alarmBudget : messageBudget;
+  }
+
+  void recordOwnershipProof(OwnershipProof proof) {
+    ownershipProof = Optional.of(proof);
+  }
+
+  /**
+   * Returns the deadline under which a wakeup at {@code generation} needs no read barrier, unless
+   * it is much earlier than {@code newDeadlineSeconds}.
+   */
+  Optional<Long> findConfirmedDeadline(long generation, long newDeadlineSeconds) {
+    return ownershipProof
+        .filter(proof -> proof.generation() == generation)
+        .map(OwnershipProof::deadlineSeconds)
+        .filter(deadline -> deadline >= newDeadlineSeconds - MAX_PROOF_AGE_SECONDS);
   }
 
   boolean isTruncated() {

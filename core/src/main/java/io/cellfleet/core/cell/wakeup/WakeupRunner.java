@@ -36,6 +36,7 @@ import io.cellfleet.core.storage.state.PendingWork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -122,16 +123,18 @@ public final class WakeupRunner {
 
   /** Returns the errors that require a backoff. */
   CompletableFuture<List<CellError>> wakeCell(CellId cell, long generation, WakeupRound round) {
-    // Compute the deadline before reading the state. Inbox explains why deduplication needs this
-    // order.
-    long deadline = router.computeDeadline();
+    // The deadline must precede the confirmation of ownership, as Inbox explains. That is either
+    // the commit of the previous page's acknowledgement, or else the barrier of this read.
+    long newDeadline = router.computeDeadline();
+    Optional<Long> confirmedDeadline = round.findConfirmedDeadline(generation, newDeadline);
+    long deadline = confirmedDeadline.orElse(newDeadline);
     CommandSender sender =
         command ->
             messageGate
                 .awaitAdmission(command)
                 .thenCompose(_ -> submitCommand(command.build(), deadline, round));
     return access
-        .readWakeupState(cell, generation, deadline)
+        .readWakeupState(cell, generation, deadline, confirmedDeadline.isPresent())
         .thenCompose(state -> {
           if (state.isEmpty()) {
             round.recordFailedRead();
@@ -287,7 +290,7 @@ public final class WakeupRunner {
         .thenCompose(_ ->
             Futures.runAll(
                 combineAcknowledgements(successes),
-                combined -> commitAcknowledgement(cell, combined).thenAccept(results::add)))
+                combined -> commitAcknowledgement(cell, combined, round).thenAccept(results::add)))
         .thenApply(_ -> results);
   }
 
@@ -371,10 +374,19 @@ public final class WakeupRunner {
   }
 
   private CompletableFuture<CellResponse> commitAcknowledgement(
-      CellId cell, Acknowledgement.Builder acknowledgement) {
+      CellId cell, Acknowledgement.Builder acknowledgement, WakeupRound round) {
     CellRequest command =
         buildCommand(cell.type(), cell.id()).setAcknowledgement(acknowledgement).build();
-    return messageGate.awaitAdmission(command).thenCompose(_ -> router.routeRequest(command));
+    return messageGate
+        .awaitAdmission(command)
+        .thenCompose(_ -> {
+          long deadline = router.computeDeadline();
+          return runOnSuccess(
+              router.routeRequest(command, deadline),
+              reply ->
+                  round.recordOwnershipProof(
+                      new WakeupRound.OwnershipProof(reply.getGeneration(), deadline)));
+        });
   }
 
   private static CompletableFuture<CellResponse> runOnSuccess(

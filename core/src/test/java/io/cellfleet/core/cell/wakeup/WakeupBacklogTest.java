@@ -60,6 +60,7 @@ class WakeupBacklogTest {
     maxRunningCount = 0;
     environment.loop.runFor(Duration.ofSeconds(25));
 
+    // The scheduler's limits on first wakeups and on retries.
     assertThat(maxRunningCount).isLessThanOrEqualTo(1_024 + 256);
     assertThat(succeededIds).containsExactly("cell6000");
     assertThat(failedIds.entrySet()).hasSize(6_000).allMatch(entry -> entry.getCount() > 1);

@@ -86,6 +86,19 @@ class WakeupRoundTest {
     assertThat(createRound().selectQueues(state)).hasSize(1_024);
   }
 
+  @Test
+  void skipsBarrierOnlyUnderGenerationAndDeadlineOfRecentAcknowledgement() {
+    WakeupRound first = createRound();
+    assertThat(first.findConfirmedDeadline(7, 100)).isEmpty();
+
+    first.recordOwnershipProof(new WakeupRound.OwnershipProof(7, 100));
+    WakeupRound second = first.createNextRound();
+
+    assertThat(second.findConfirmedDeadline(7, 101)).contains(100L);
+    assertThat(second.findConfirmedDeadline(6, 101)).isEmpty();
+    assertThat(second.findConfirmedDeadline(7, 103)).isEmpty();
+  }
+
   private WakeupRound createRound() {
     return new WakeupRound(budget.createShare(), budget.createShare(), 1L << 61);
   }
