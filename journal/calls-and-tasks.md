@@ -62,7 +62,10 @@ A model that had not written the code read it against the manual, and ran small 
 | A restore with `--allow-external-effects` need not read an unselected callee's receipt, so a received call can get `restored` | The manual was corrected. That `Failure` means "possibly applied" |
 
 These held on real processes: a call to the caller itself; deleting the caller, the callee, or the cell in its handler, each with an equal replay; results with a null, a NaN or
-an unpaired surrogate, which fail with the cause; a rejection of 100,000 characters; and a stack overflow in a task or a callee.
+an unpaired surrogate, which fail with the cause; a rejection of 100,000 characters; and a stack overflow in a task or a callee. So did a deleted
+cell's task through a backup, a copy and a restore in place; 410 for a reply that a restore discards; and, beside 60a4fa4, messages in both directions and the refusal of a discard.
+
+`WakeupBacklogTest` allows 1,280 running handlers instead of 512. Both numbers are exactly the scheduler's two limits, of which one rose from 256 to 1,024 for the alarm rate.
 
 ## Limits that remain
 

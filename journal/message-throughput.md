@@ -7,7 +7,7 @@ A finished wakeup is replaced within 5 ms. Alarms skip the read barrier. A resto
 
 Each rate was a fixed window divided by a commit's latency, not a limit of the CPU or the store.
 
-| Per second | Cause | Before | Now | Target |
+| Per second | Cause | Before | After these changes | Target |
 | --- | --- | --- | --- | --- |
 | Messages of one sender to 4 receivers | 128 commands in flight, and two for each message: delivery and release | 370 | **1,590-2,970** | 3,000 |
 | The same to 1 receiver; to 1,000 | | 370 | 2,200; 3,400 | |
@@ -31,6 +31,34 @@ A restore took 28.2 s in batches of 64 cells, and 16.8 s in batches of 192.
 An alarm needs no barrier, because the command that fires it checks the alarm in the cell's state, and commits after it. A message does need one: another
 cell must not see it before its sender's command is durable.
 
+## No barrier between pages
+
+A page waited for a barrier, a delivery and an acknowledgement in turn. The barrier only proves that the sender was the owner after the page's deadline was fixed,
+and the previous page's acknowledgement proves that too. So a wakeup reuses the deadline of an acknowledgement of its own generation from the last 2 s.
+
+| Messages/s to 4 receivers | With the barrier | Without |
+| --- | --- | --- |
+| In virtual time, with free CPUs | 4,255; 4,405; 4,587 | 5,847; 5,882; 6,269 |
+| Processes, five rounds on new JVMs | 1,989; 2,510; 3,146; 3,068; 3,202 | 2,483; 3,462; 3,917; 3,714; 4,031 |
+
+A run without the barrier beside other load on the machine had 1,372-2,893, with up to twice the CPU time per round. The first round costs about four times the CPU of a later one, because
+the warm-up sends no messages. A profile of the event loops had no dominant method.
+
+The first version accepted any deadline that was not too early. The simulator set the store's `Date` ahead, and the cell then reused a deadline that owners
+refused, for as long as the date had been ahead.
+
+## Restoring cells that differ
+
+Every cell had two keys that differed, of about 400 bytes together. The fleet used under 3 of its 8 cores, and the time includes the start of the command.
+
+| Cells | Cells/s in batches of 192 | Of 384 | Of 768 |
+| --- | --- | --- | --- |
+| 60,000 | 4,499; 4,568; 4,570; and 4,100 beside other load | 4,723 beside that load | 4,696 beside that load |
+| 96,000 | | 6,254; 6,686; 6,593 | |
+
+About 6 s do not depend on the number of cells: two scans of the backup and the restore's record each need a chain of store round trips. Batches of 768 doubled the slowest
+write to other cells, to 456 ms, so 384 is used.
+
 ## Wrong guesses
 
 - Four receivers looked like four times the parallelism. But the outbox is ordered by receiver, so one receiver got the whole page, and ran it in series.
@@ -40,5 +68,4 @@ cell must not see it before its sender's command is durable.
 
 ## Not built
 
-A page still waits for a barrier, a delivery and an acknowledgement in turn. Using the acknowledgement's commit as the next page's barrier would gain an
-estimated 13%. Larger pages would gain more, but take [memory](message-limits.md) from other senders.
+A page still waits for its delivery and its acknowledgement in turn. Larger pages would gain more, but take [memory](message-limits.md) from other senders.

@@ -1,5 +1,6 @@
 package io.cellfleet.core.cell.wakeup;
 
+import com.google.common.collect.Range;
 import com.google.common.collect.Sets;
 import io.cellfleet.core.cell.execution.CellErrors;
 import io.cellfleet.core.proto.Alarm;
@@ -146,13 +147,15 @@ final class WakeupRound {
 
   /**
    * Returns the deadline under which a wakeup at {@code generation} needs no read barrier, unless
-   * it is much earlier than {@code newDeadlineSeconds}.
+   * it is much earlier than {@code newDeadlineSeconds}. A later one stems from a wrong store date,
+   * and owners would refuse it.
    */
   Optional<Long> findConfirmedDeadline(long generation, long newDeadlineSeconds) {
     return ownershipProof
         .filter(proof -> proof.generation() == generation)
         .map(OwnershipProof::deadlineSeconds)
-        .filter(deadline -> deadline >= newDeadlineSeconds - MAX_PROOF_AGE_SECONDS);
+        .filter(
+            Range.closed(newDeadlineSeconds - MAX_PROOF_AGE_SECONDS, newDeadlineSeconds)::contains);
   }
 
   boolean isTruncated() {

@@ -97,6 +97,7 @@ class WakeupRoundTest {
     assertThat(second.findConfirmedDeadline(7, 101)).contains(100L);
     assertThat(second.findConfirmedDeadline(6, 101)).isEmpty();
     assertThat(second.findConfirmedDeadline(7, 103)).isEmpty();
+    assertThat(second.findConfirmedDeadline(7, 99)).isEmpty();
   }
 
   private WakeupRound createRound() {
