@@ -50,7 +50,42 @@ One run each. `simulator/scale` runs in simulated time, at 10 and 20 requests/s 
 | Kill | 3.3 s | 4.6 s |
 | Around a pause of 8 s | 3.3 s | 10.8 s |
 
-The last row is probably the consumer, whose request to the paused node has a timeout of 8 s; that was not confirmed. The cost at 30,000 requests/s has not been measured.
+### A shorter delay
+
+The last row appears only when the consumer's request is on the paused node: three further pauses gave 4.0-4.5 s, and 10.8 s is the consumer's timeout of 8 s plus the median delay.
+A timeout cannot fix that, because it must exceed the long poll. So `wait` shortens the poll, and a consumer hedges after 1.5 s, which a cursor makes harmless.
+A node also publishes its watermark at once instead of with its next renewal, and the head's rounds are 250 ms apart instead of 700. These were measured only together.
+
+| The same load, 22,365 changes, no violation | p50 | p99 |
+| --- | --- | --- |
+| Steady | 1.8 s | 2.6 s |
+| Deploy | 1.9 s | 3.0 s |
+| Kill | 1.9 s | 3.4 s |
+| Four pauses of 8 s | 1.8-2.0 s | 2.8-3.4 s |
+
+The sink asks the nodes in turn, so it meets each paused one. With three nodes, the store and PostgreSQL on two cores, the oldest missing row was 3.1, 3.2 and 5.1 s old in three pauses.
+
+### The cost to a deploy
+
+`simulator/scale --nodes 6 --rate 500 --cells 1000 --max-unavailable 1 --phases deploy`, with seeds 1 to 3, gave a write p99.9 of 92, 91 and 92 ms without history, and 93, 93 and 92 ms with it.
+The last node had restarted after 46 s and 48-51 s. That shows no CPU cost. The cost at 30,000 requests/s has not been measured.
+
+## Independent check
+
+A model that had not written the code read it against the manual, and forced the orders of events below.
+
+| Tried | Result |
+| --- | --- |
+| The runbook on two nodes with checkouts, payments and a kill: one merchant, then all, then a fleet on `backup --at` | Held. Stock was conserved, no order stayed pending, the feed equalled the cells, and all three agreed |
+| A cut at each second with calls, deferred replies and tasks, and restores of such cuts: the new mode `checkout_history`, 70 seeds | Held. It detects a request and a response that carry no epoch. Seed 16 then failed outside the history: a lone node dated a task's retry by a `Date` that was 22 hours ahead |
+| The sink through 15 SIGKILLs, three pauses and a node's kill | Held: 1,387 writes, rows and changes |
+| A node of 60a4fa4 in the fleet, then finalization | Held. History is refused until then, the first snapshot has that node's writes, and it cannot join afterwards |
+| A slow PUT of a chunk | [Broke the time of a cut](bugs/history/late-epoch.md) |
+| A joining node with a wrong `Date` | [Broke it for the whole fleet](bugs/history/epoch-ahead.md) |
+| Deleted settings, and a backlog of expired chunks | [Broke erasure](bugs/history/late-erasure.md) |
+| A long map key | [Stopped the sink](bugs/history/sink-long-key.md) |
+| A deleted cell's replies in a backup, after the cut has merged its changes | Held. The guess was that the merge drops the tombstone, but that is a value |
+| The deletion of a retained layer by a sweeper, a split or a fenced node | Only read, and none found. Every path passes `RetainedFiles` |
 
 ## What went wrong
 
@@ -65,4 +100,4 @@ The last row is probably the consumer, whose request to the paused node has a ti
 - Every node holds 8 bytes for each file of each snapshot, outside the memory plan: about 24 MB at 1 TB.
 - An epoch above a page's 4 MiB is read again for each page, so one consumer falls behind above roughly 20 MB of changes a second. This is an estimate.
 - A cut holds the changes since its snapshot in memory, merged by cell, and 24 bytes for each idempotency key.
-- If the store's time and most wall clocks jump forward together, the epoch stays ahead. It then advances once in 2.5 s until the time has caught up, and `--at` is wrong by that difference.
+- If the store's time and most wall clocks jump forward together, the epoch stays ahead. It then advances once in 2.5 s until the time has caught up, and `--at` is refused for that period.
