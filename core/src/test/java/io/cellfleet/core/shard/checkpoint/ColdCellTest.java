@@ -52,8 +52,10 @@ class ColdCellTest {
     readCount = 0;
 
     shard.owner.stop();
-    TestNode last =
-        shard.fleet.createNode("last", MEMORY_LIMIT_BYTES).startFor(Duration.ofSeconds(2));
+    TestNode last = shard.fleet.createNode("last", MEMORY_LIMIT_BYTES).startFor(Duration.ZERO);
+    shard.fleet.environment.loop.awaitResult(
+        shard.fleet.environment.scope.waitUntil(last.node::isReady));
+    shard.fleet.runSeconds(1);
     target.stop();
 
     assertThat(shard.ids.subList(0, 20)).allMatch(id -> queryVersion(last, id) == 1);
