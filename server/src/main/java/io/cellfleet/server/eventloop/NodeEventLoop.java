@@ -58,18 +58,27 @@ public final class NodeEventLoop implements Scheduler, Executor, AutoCloseable {
   }
 
   public NodeEventLoop(int ioThreadCount) {
+    this(ioThreadCount, /* hasStoreThread= */ ioThreadCount > 0);
+  }
+
+  private NodeEventLoop(int ioThreadCount, boolean hasStoreThread) {
     ioLoops =
         ioThreadCount == 0
             ? List.of(nettyLoop)
             : Stream.<EventLoop>generate(() -> new FairIoEventLoop("io-loop"))
                 .limit(ioThreadCount)
                 .toList();
-    storeLoop = ioThreadCount == 0 ? nettyLoop : new FairIoEventLoop("store-loop");
+    storeLoop = hasStoreThread ? new FairIoEventLoop("store-loop") : nettyLoop;
   }
 
+  /**
+   * A second core already gets a store thread. Only a log's writer wakes it often, and the event
+   * loop of that node delays every request of the fleet.
+   */
   public static NodeEventLoop createForCores(int coreCount) {
     return new NodeEventLoop(
-        coreCount < MIN_CORES_FOR_IO_THREADS ? 0 : Math.min(coreCount / 2, MAX_IO_THREADS));
+        coreCount < MIN_CORES_FOR_IO_THREADS ? 0 : Math.min(coreCount / 2, MAX_IO_THREADS),
+        /* hasStoreThread= */ coreCount > 1);
   }
 
   /** Runs {@code task} now if the caller is on {@code target}, and otherwise submits it. */
