@@ -97,8 +97,7 @@ public record Benchmark(
     var probeSamples = new ArrayList<NetworkProbe.Sample>();
     var feedChecker = new FeedChecker();
     Instant historyStartTime = Instant.now();
-    try (var _ = new SoftHeapLimit();
-        var history = new HistoryWriter(historyDirectory);
+    try (var history = new HistoryWriter(historyDirectory);
         var provider = checkoutRate > 0 ? new MockPaymentProvider() : null;
         Fleet fleet = openFleet(population, history, provider);
         Barrier barrier = openBarrier(fleet, history);

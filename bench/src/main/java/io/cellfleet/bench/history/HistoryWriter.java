@@ -31,6 +31,7 @@ public final class HistoryWriter implements AutoCloseable {
   private static final int PARTITION_COUNT = 64;
   private static final int BUFFER_BYTES = 64 << 10;
 
+  @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
   private record EncodedOperation(OutputStream partition, byte[] json) {}
 
   private final long originNanos = System.nanoTime();
