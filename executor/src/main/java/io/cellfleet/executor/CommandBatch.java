@@ -61,8 +61,7 @@ final class CommandBatch implements Invocation.Work {
     if (sequence.trySkipCommand()) {
       return true;
     }
-    var meter = new MemoryMeter(sequence.getState(), budget);
-    meter.release(); // A large result would wait for its turn outside the budget.
+    var meter = MemoryMeter.createForLaterCommand(sequence.getState(), budget);
     return finishCommand(runner.runMeteredTransaction(command, meter));
   }
 

@@ -27,6 +27,9 @@ final class MemoryMeter implements StateSnapshot {
   /** A command's result is also copied into its change, and into its idempotency record. */
   static final int RECORDED_RESULT_COPY_COUNT = 3;
 
+  /** Less than the changes that a batch of commands may hold without a reservation. */
+  private static final long MIN_BATCH_WORKING_SET_BYTES = 1 << 20;
+
   private final StateSnapshot state;
   private final ResultBudget budget;
   private final MemoryPool.Reservation reservation;
@@ -37,6 +40,7 @@ final class MemoryMeter implements StateSnapshot {
   private long unreadBytes;
 
   private Runnable largeValueListener = () -> {};
+  private long smallWorkingSetBytes;
   private long decodedBytes;
   private long elementBytes;
   private long writtenBytes;
@@ -60,7 +64,19 @@ final class MemoryMeter implements StateSnapshot {
     this.state = state;
     this.budget = budget;
     this.reservation = reservation;
+    smallWorkingSetBytes = budget.getLimitBytes() / WorkerPool.MAX_WORKER_COUNT;
     unreadBytes = state instanceof Table table ? table.getEncodedBytes() : Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns a meter for a later command of a {@link CommandBatch}. It refuses every reservation,
+   * because a large result would wait for its turn outside the budget.
+   */
+  static MemoryMeter createForLaterCommand(StateSnapshot state, ResultBudget budget) {
+    var meter = new MemoryMeter(state, budget);
+    meter.smallWorkingSetBytes = Math.max(meter.smallWorkingSetBytes, MIN_BATCH_WORKING_SET_BYTES);
+    meter.release();
+    return meter;
   }
 
   /** Returns a meter of the same state that starts with {@code initialReservation}. */
@@ -203,7 +219,7 @@ final class MemoryMeter implements StateSnapshot {
 
   /** The number of workers bounds the memory of small reads and writes. */
   private boolean hasLargeWorkingSet() {
-    return decodedBytes + writtenBytes > budget.getLimitBytes() / WorkerPool.MAX_WORKER_COUNT;
+    return decodedBytes + writtenBytes > smallWorkingSetBytes;
   }
 
   private void reserveMemory() {

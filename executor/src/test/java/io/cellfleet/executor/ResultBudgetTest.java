@@ -1,6 +1,7 @@
 package io.cellfleet.executor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.cellfleet.api.Cell;
@@ -169,6 +170,18 @@ class ResultBudgetTest {
                     host.createRequest("document/1/createTextInCommand", "{'mebibytes':1}"),
                     host.createRequest("document/1/addParts", "{'mebibytes':0}"))))
         .hasSize(1);
+  }
+
+  @Test
+  void laterCommandOfBatchWritesUpToOneMebibyteOnSmallHeap() {
+    var smallBudget = new ResultBudget(32 << 20);
+    MemoryMeter meter = MemoryMeter.createForLaterCommand(MemoryState.EMPTY, smallBudget);
+
+    meter.setWrittenBytes(1 << 20);
+
+    assertThatThrownBy(() -> meter.setWrittenBytes(2 << 20))
+        .isInstanceOf(InvocationAbortedError.class);
+    assertThat(smallBudget.getReservedBytes()).isZero();
   }
 
   @Test

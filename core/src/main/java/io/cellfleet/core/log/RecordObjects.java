@@ -1,5 +1,7 @@
 package io.cellfleet.core.log;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.storage.bucket.Bucket;
@@ -7,10 +9,8 @@ import io.cellfleet.core.storage.bucket.DeletionQueue;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.segment.LogKeys;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
  * only that prefix, so it never sees the recovery result that a peer writes for this incarnation
  * after a fence.
  *
- * <p>Invariant: a key is in {@code usedKeys} from before its PUT until its deletion is requested.
+ * <p>Invariant: a key is in {@code usedKeys} from before its PUT until its last release.
  *
  * <p>Not thread-safe. The node's event loop owns each instance.
  */
@@ -38,7 +38,7 @@ final class RecordObjects {
   private final Bucket bucket;
   private final DeletionQueue deletions;
   private final String keyPrefix;
-  private final Set<String> usedKeys = new HashSet<>();
+  private final Multiset<String> usedKeys = HashMultiset.create();
   private int keyCount;
 
   RecordObjects(TaskScope scope, Bucket bucket, DeletionQueue deletions, String incarnation) {
@@ -54,15 +54,18 @@ final class RecordObjects {
     scope.repeatSequentially(() -> membership.scaleInterval(SWEEP_INTERVAL), this::sweepObjects);
   }
 
-  String allocateKey() {
+  /** Returns the key of an object that is deleted after {@code referenceCount} releases. */
+  String allocateKey(int referenceCount) {
     String key = keyPrefix + HexFormat.of().toHexDigits(keyCount++);
-    usedKeys.add(key);
+    usedKeys.add(key, referenceCount);
     return key;
   }
 
-  void deleteObject(String key) {
+  void releaseObject(String key) {
     usedKeys.remove(key);
-    deletions.enqueueLayer(key);
+    if (!usedKeys.contains(key)) {
+      deletions.enqueueLayer(key);
+    }
   }
 
   private CompletableFuture<Void> sweepObjects() {

@@ -134,15 +134,23 @@ public final class RollUpWriter {
   }
 
   /**
-   * Stores a change that is too large to repeat in overlapping segments, for a record to reference.
+   * Stores changes that are too large to repeat in overlapping segments, in one object. Returns a
+   * reference to each, for a record. The object lasts until no record needs any of them.
    */
-  public CompletableFuture<Layer> writeLargeChange(CellChange change) {
-    return writeRecords(List.of(LogRecords.wrapChange(change)), Priority.RESTORE);
+  public CompletableFuture<List<Layer>> writeChanges(List<CellChange> changes) {
+    String key = objects.allocateKey(/* referenceCount= */ changes.size());
+    return layers
+        .writeSeparateBlocks(
+            key, changes.stream().map(LogRecords::wrapChange).toList(), Priority.RESTORE)
+        .thenApply(layer ->
+            layer.getBlocksList().stream()
+                .map(block -> Layer.newBuilder().setKey(key).addBlocks(block).build())
+                .toList());
   }
 
-  /** Deletes a result of {@link #writeLargeChange} that no record references. */
-  public void discardLargeChange(Layer reference) {
-    objects.deleteObject(reference.getKey());
+  /** Releases a result of {@link #writeChanges} that no record references. */
+  public void discardChange(Layer reference) {
+    objects.releaseObject(reference.getKey());
   }
 
   void addCommittedRecord(LogRecord record) {
@@ -177,7 +185,9 @@ public final class RollUpWriter {
     CompletableFuture<List<RollUp>> added =
         records.isEmpty()
             ? completedFuture(List.of())
-            : writeRecords(records, Priority.CHECKPOINT)
+            : layers
+                .writeUnindexed(
+                    objects.allocateKey(/* referenceCount= */ 1), records, Priority.CHECKPOINT)
                 .thenApply(layer ->
                     List.of(
                         RollUp.newBuilder().setLayer(layer).setLastSequence(lastSequence).build()));
@@ -203,15 +213,11 @@ public final class RollUpWriter {
               Stream.concat(retained.stream(), added.stream())
                   .mapToLong(rollUp -> LayerStore.countBytes(rollUp.getLayer()))
                   .sum();
-          obsolete.forEach(rollUp -> objects.deleteObject(rollUp.getLayer().getKey()));
+          obsolete.forEach(rollUp -> objects.releaseObject(rollUp.getLayer().getKey()));
           while (!referenceRecords.isEmpty()
               && referenceRecords.element().getSequence() <= baseSequence) {
-            discardLargeChange(referenceRecords.remove().getReference());
+            discardChange(referenceRecords.remove().getReference());
           }
         });
-  }
-
-  private CompletableFuture<Layer> writeRecords(List<LogRecord> records, Priority priority) {
-    return layers.writeUnindexed(objects.allocateKey(), records, priority);
   }
 }

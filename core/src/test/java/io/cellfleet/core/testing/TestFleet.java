@@ -10,6 +10,7 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.spi.CellExecutor;
 import io.cellfleet.core.spi.Clock;
+import io.cellfleet.core.spi.CommandSequence;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.Heap;
 import io.cellfleet.core.spi.JvmMonitor;
@@ -129,6 +130,13 @@ public final class TestFleet {
         }
 
         @Override
+        public CompletableFuture<ExecutionResult> executeCommands(CommandSequence sequence) {
+          return batchesCommands
+              ? process.compute(() -> runBatch(sequence))
+              : CellExecutor.super.executeCommands(sequence);
+        }
+
+        @Override
         public TaskExecutor getTaskExecutor() {
           return tasks;
         }
@@ -190,6 +198,9 @@ public final class TestFleet {
               ? TestEnvironment.storeArgument(request)
               : new ExecutionResult.Returned(ByteString.EMPTY, Map.of());
 
+  /** Whether a cell's waiting commands run speculatively, as in the real executor. */
+  public boolean batchesCommands;
+
   /** The application version of the nodes that are created next. */
   public String appVersion = "v1";
 
@@ -243,6 +254,18 @@ public final class TestFleet {
         .filter(id -> entry.sendRequest(buildQuery(id)).getReply().getOwnerNodeId().equals(nodeId))
         .findFirst()
         .orElseThrow();
+  }
+
+  private ExecutionResult runBatch(CommandSequence sequence) {
+    for (CellRequest command : sequence.getCommands()) {
+      if (!sequence.trySkipCommand()
+          && !sequence.finishCommand(
+              PageMisses.runChecked(
+                  sequence.getState(), view -> cellMethod.apply(command, view)))) {
+        break;
+      }
+    }
+    return CommandSequence.SKIPPED;
   }
 
   /** The default {@link TestNode#transport}. */

@@ -42,12 +42,13 @@ public final class TenantUsage {
     return totalAmount;
   }
 
-  /** Ages amounts that are never released. */
-  public void halveAmounts() {
+  /** Ages amounts that are never released, by halving them {@code halvingCount} times. */
+  public void halveAmounts(long halvingCount) {
+    long shift = Math.min(halvingCount, Long.SIZE - 1);
     for (int index = 0; index < counters.length; index++) {
-      counters[index] /= 2;
+      counters[index] >>= shift;
     }
-    totalAmount /= 2;
+    totalAmount >>= shift;
   }
 
   private static int computeIndex(int tenantHash, int row) {

@@ -2,7 +2,6 @@ package io.cellfleet.core.cell.execution;
 
 import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.base.tenant.TenantUsage;
-import io.cellfleet.core.base.tenant.Tenants;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.shard.activity.ActivityMonitor;
@@ -42,7 +41,7 @@ public final class AdmissionControl {
 
   /** Counts {@code invocation} until it is answered, or refuses it and returns false. */
   boolean admitInvocation(Invocation invocation, boolean queueFull) {
-    int tenantHash = getTenantHash(invocation);
+    int tenantHash = invocation.tenantHash();
     String exhausted = findExhaustedResource(invocation.request(), tenantHash, queueFull);
     if (exhausted != null) {
       CellResponse refusal = CellErrors.buildOverloadResponse(exhausted);
@@ -85,17 +84,13 @@ public final class AdmissionControl {
    */
   CompletableFuture<Void> admitChange(
       Invocation invocation, int changeBytes, Supplier<CompletableFuture<Void>> append) {
-    String exhausted = backlog.findExhaustedResource(getTenantHash(invocation), changeBytes);
+    String exhausted = backlog.findExhaustedResource(invocation.tenantHash(), changeBytes);
     if (exhausted != null) {
       invocation.refuseRequest(CellErrors.buildOverloadResponse(exhausted));
       return CompletableFuture.completedFuture(null);
     }
     return backlog.runWithReservation(
-        getTenantHash(invocation), changeBytes, () -> memory.runAfterEviction(changeBytes, append));
-  }
-
-  private static int getTenantHash(Invocation invocation) {
-    return Tenants.selectHash(invocation.request().getTenantHash(), invocation.cellId().hash());
+        invocation.tenantHash(), changeBytes, () -> memory.runAfterEviction(changeBytes, append));
   }
 
   void retainVersion(long sequence, long copiedBytes) {

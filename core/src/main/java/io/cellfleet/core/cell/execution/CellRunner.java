@@ -55,7 +55,14 @@ public final class CellRunner {
     var evaluators = new EvaluatorFactory(config, horizon, membership, keyCheck);
     var appender =
         new ChangeAppender(
-            config, admission, access, gate, commitLog, rollUps, messageGate, workNotifier);
+            new ChangeUploader(scope, config.tuning(), rollUps),
+            admission,
+            access,
+            gate,
+            commitLog,
+            rollUps,
+            messageGate,
+            workNotifier);
     var applier =
         new OutcomeApplier(
             scope,

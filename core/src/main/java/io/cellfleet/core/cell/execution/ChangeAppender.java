@@ -3,8 +3,6 @@ package io.cellfleet.core.cell.execution;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.cellfleet.core.base.config.NodeConfig;
-import io.cellfleet.core.base.trace.Stage;
 import io.cellfleet.core.log.CommitLog;
 import io.cellfleet.core.log.RollUpWriter;
 import io.cellfleet.core.proto.CellChange;
@@ -21,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>Not thread-safe. The node's event loop owns each instance.
  */
 final class ChangeAppender {
-  private final NodeConfig config;
+  private final ChangeUploader uploader;
   private final AdmissionControl admission;
   private final CellAccess access;
   private final ResponseGate gate;
@@ -31,7 +29,7 @@ final class ChangeAppender {
   private final WorkNotifier workNotifier;
 
   ChangeAppender(
-      NodeConfig config,
+      ChangeUploader uploader,
       AdmissionControl admission,
       CellAccess access,
       ResponseGate gate,
@@ -39,7 +37,7 @@ final class ChangeAppender {
       RollUpWriter rollUps,
       MessageGate messageGate,
       WorkNotifier workNotifier) {
-    this.config = config;
+    this.uploader = uploader;
     this.admission = admission;
     this.access = access;
     this.gate = gate;
@@ -51,16 +49,23 @@ final class ChangeAppender {
 
   /**
    * Appends the change of {@code write} and sends {@code answer} after its commit, or else refuses
-   * or redirects {@code invocation}. Completes before the commit.
+   * or redirects the command of {@code turn}. Completes before the commit.
    */
   CompletableFuture<Void> logChange(
-      Invocation invocation, CommandOutcome.Logged write, ForwardResponse.Builder answer) {
+      CommandTurn turn, CommandOutcome.Logged write, ForwardResponse.Builder answer) {
+    Invocation invocation = turn.invocation();
     return admission.admitChange(
         invocation,
         write.change().getSerializedSize(),
         () ->
-            prepareRecord(invocation, write.change())
+            uploader
+                .prepareRecord(turn, write.change())
                 .thenCompose(record -> appendIfOwned(invocation, write, answer, record)));
+  }
+
+  /** See {@link ChangeUploader#isUploaded}. */
+  boolean isUploaded(CellChange change) {
+    return uploader.isUploaded(change);
   }
 
   /** The shard may have been frozen while the cell code ran, so access is checked again. */
@@ -75,7 +80,7 @@ final class ChangeAppender {
             (shard, cell) -> appendWrite(invocation, write, answer, record, shard, cell))
         .thenRun(() -> {
           if (record.hasReference() && record.getSequence() == 0) {
-            rollUps.discardLargeChange(record.getReference());
+            rollUps.discardChange(record.getReference());
           }
         });
   }
@@ -111,19 +116,5 @@ final class ChangeAppender {
     gate.releaseWrite(invocation, sequence, cell, answer);
     workNotifier.announceChange(cell.getId(), write.change(), write.newState());
     return completedFuture(null);
-  }
-
-  /**
-   * A large change is uploaded before it gets a sequence number, so it delays only its own cell.
-   */
-  private CompletableFuture<LogRecord.Builder> prepareRecord(
-      Invocation invocation, CellChange change) {
-    if (change.getSerializedSize() <= config.tuning().largeRecordBytes()) {
-      return completedFuture(LogRecord.newBuilder().setChange(change));
-    }
-    invocation.timer().startStage(Stage.UPLOAD);
-    return rollUps
-        .writeLargeChange(change)
-        .thenApply(reference -> LogRecord.newBuilder().setReference(reference));
   }
 }

@@ -3,6 +3,7 @@ package io.cellfleet.core.cell.execution;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.CellExecutor;
@@ -76,6 +77,18 @@ final class CommandQueue {
   void removeFirst() {
     invocations.remove();
     speculativeOutcomes.poll();
+  }
+
+  /** Returns {@code firstChange}, of the first command, and the speculative ones that assume it. */
+  @SuppressWarnings("ReferenceEquality") // A change that was evaluated again has another state.
+  List<CellChange> listChangesFrom(CellChange firstChange) {
+    List<CellChange> changes = new ArrayList<>();
+    for (SpeculativeCommands.SpeculativeOutcome speculative : speculativeOutcomes) {
+      if (speculative.outcome() instanceof CommandOutcome.Write write) {
+        changes.add(write.change());
+      }
+    }
+    return !changes.isEmpty() && changes.getFirst() == firstChange ? changes : List.of(firstChange);
   }
 
   /** Returns the outcome of the first command on {@code state}. */

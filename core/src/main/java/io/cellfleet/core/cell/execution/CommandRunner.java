@@ -100,7 +100,8 @@ final class CommandRunner {
       return runAfterLoad(queue, shard, cell, Optional.empty(), loadCount);
     }
     var turn =
-        new CommandTurn(invocation, shard, cell.getAppliedState(), cell.getAppliedSequence());
+        new CommandTurn(
+            invocation, queue, shard, cell.getAppliedState(), cell.getAppliedSequence());
     return queue
         .executeFirst(turn.state(), evaluators.createEvaluator(shard), scope, executor, dateCheck)
         .thenCompose(outcome -> {

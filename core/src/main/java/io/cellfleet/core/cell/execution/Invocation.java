@@ -1,6 +1,7 @@
 package io.cellfleet.core.cell.execution;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.base.tenant.Tenants;
 import io.cellfleet.core.base.trace.OwnerTimer;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellReply;
@@ -49,6 +50,10 @@ record Invocation(
 
   CellRequest request() {
     return attempt.getRequest();
+  }
+
+  int tenantHash() {
+    return Tenants.selectHash(request().getTenantHash(), cellId.hash());
   }
 
   /** Returns whether {@code reply} answered the same method, argument and precondition. */

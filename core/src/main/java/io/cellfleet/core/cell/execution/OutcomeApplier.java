@@ -51,12 +51,14 @@ final class OutcomeApplier {
   /** Completes when the cell's next command may run, which is before the change commits. */
   CompletableFuture<Void> applyOutcome(CommandTurn turn, CommandOutcome outcome) {
     // An idempotency record expires by its date. If outcome was computed speculatively with another
-    // stampSeconds, evaluate it again, so that the record does not expire early.
+    // stampSeconds, evaluate it again, so that the record does not expire early. An uploaded one
+    // has only aged by that upload, as every large change does.
     long stampSeconds = evaluators.getStampSeconds();
     return applyCurrentOutcome(
         turn,
         switch (outcome) {
-          case CommandOutcome.Write write when write.stampSeconds() != stampSeconds ->
+          case CommandOutcome.Write write
+              when write.stampSeconds() != stampSeconds && !appender.isUploaded(write.change()) ->
               new CommandOutcome.Unevaluated(write.result());
           case CommandOutcome.Renewal renewal when renewal.stampSeconds() != stampSeconds ->
               new CommandOutcome.Repeat(renewal.record());
@@ -78,7 +80,7 @@ final class OutcomeApplier {
       }
       case CommandOutcome.Renewal renewal -> {
         if (tryRetainReplay(invocation, renewal.record().reply())) {
-          return logRenewal(invocation, renewal);
+          return logRenewal(turn, renewal);
         }
       }
       case CommandOutcome.Refusal(CellResponse response) -> invocation.refuseRequest(response);
@@ -103,7 +105,7 @@ final class OutcomeApplier {
       case CommandOutcome.Write write -> {
         executor.retainRecordedResult(write.result(), invocation.response());
         return appender.logChange(
-            invocation, write, ForwardResponse.newBuilder().setResponse(write.response()));
+            turn, write, ForwardResponse.newBuilder().setResponse(write.response()));
       }
     }
     return completedFuture(null);
@@ -137,17 +139,16 @@ final class OutcomeApplier {
     Invocation invocation = turn.invocation();
     if (evaluators.createEvaluator(turn.shard()).evaluateRepeat(invocation, turn.state(), record)
         instanceof CommandOutcome.Renewal renewal) {
-      return logRenewal(invocation, renewal);
+      return logRenewal(turn, renewal);
     }
     gate.releaseRepeat(
         invocation, turn.observedSequence(), invocation.buildReplay(nodeId, record.reply()));
     return completedFuture(null);
   }
 
-  private CompletableFuture<Void> logRenewal(
-      Invocation invocation, CommandOutcome.Renewal renewal) {
+  private CompletableFuture<Void> logRenewal(CommandTurn turn, CommandOutcome.Renewal renewal) {
     return appender.logChange(
-        invocation, renewal, invocation.buildReplay(nodeId, renewal.record().reply()));
+        turn, renewal, turn.invocation().buildReplay(nodeId, renewal.record().reply()));
   }
 
   /** Refuses {@code invocation} and returns false if the node has no memory for {@code reply}. */

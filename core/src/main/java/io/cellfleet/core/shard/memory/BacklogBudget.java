@@ -110,7 +110,7 @@ public final class BacklogBudget {
   public CompletableFuture<Void> runWithReservation(
       int tenantHash, long changeBytes, Supplier<CompletableFuture<Void>> append) {
     if (recentBytes.getTotalAmount() > budgetBytes) {
-      recentBytes.halveAmounts();
+      recentBytes.halveAmounts(1);
     }
     recentBytes.addAmount(tenantHash, changeBytes);
     MemoryPool.Reservation reservation = unloggedChanges.forceReserve(changeBytes);

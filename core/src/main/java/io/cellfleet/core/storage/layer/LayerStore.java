@@ -2,6 +2,7 @@ package io.cellfleet.core.storage.layer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.Futures;
@@ -116,6 +117,12 @@ public final class LayerStore {
   public CompletableFuture<Layer> writeUnindexed(
       String key, List<LogRecord> records, Priority priority) {
     return writeBlocks(key, () -> List.of(records), /* indexed= */ false, priority);
+  }
+
+  /** Writes one block for each record, so that a reference can name that record alone. */
+  public CompletableFuture<Layer> writeSeparateBlocks(
+      String key, List<LogRecord> records, Priority priority) {
+    return writeBlocks(key, () -> Lists.partition(records, 1), /* indexed= */ false, priority);
   }
 
   /** Returns the records as they are stored, so without joining pages. */
