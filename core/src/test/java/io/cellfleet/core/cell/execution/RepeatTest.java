@@ -75,10 +75,10 @@ class RepeatTest {
     fillRecords();
     environment.loop.runFor(Duration.ofSeconds(100));
     restartNode();
-    assertThat(sendCommand("write", "early").getError().getKind()).isEqualTo(ErrorKind.OVERLOADED);
+    assertThat(sendCommand("large", "early").getError().getKind()).isEqualTo(ErrorKind.OVERLOADED);
 
     environment.loop.runFor(Duration.ofSeconds(100));
-    assertThat(sendCommand("write", "late").hasReply()).isTrue();
+    assertThat(sendCommand("large", "late").hasReply()).isTrue();
   }
 
   /** Returns the number of results of 1 MiB that the cell accepts. */
