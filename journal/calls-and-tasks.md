@@ -69,4 +69,6 @@ cell's task through a backup, a copy and a restore in place; 410 for a reply tha
 
 ## Limits that remain
 
+- A node that accepts a `Date` from the future postpones a failed task by that error. The simulator met this in about one seed of 100, in fleets of two nodes, and
+  now discards exactly those tasks. A fix needs a wakeup that does not depend on the stored date, and so a load of every cell with a task after each move.
 - A draining node starts no attempt, so its cells' tasks wait for the handoff.

@@ -44,6 +44,10 @@ import java.util.stream.Stream;
 public final class CheckoutWorkload {
   private static final int MAX_ORDER_COUNT = 200;
   private static final long TIMEOUT_NANOS = 10 * Nanos.MINUTE;
+
+  /** Exceeds every timeout and backoff of a task, and is half of {@code TIMEOUT_NANOS}. */
+  private static final long MAX_TASK_DELAY_SECONDS = 300;
+
   private static final RestoreOptions ALL_CELLS =
       new RestoreOptions(
           "backup", _ -> true, "--all", /* deleteNewer= */ true, /* allowExternalEffects= */ true);
@@ -126,8 +130,37 @@ public final class CheckoutWorkload {
       if (world.queue().getNowNanos() - startNanos > TIMEOUT_NANOS) {
         throw new InvariantViolation(getClass(), problem, describePendingWork());
       }
+      discardMisdatedTasks();
       world.queue().runFor(10 * Nanos.SECOND);
     }
+  }
+
+  /**
+   * A node that has accepted a {@code Date} from the future, as docs/guarantees.md permits,
+   * postpones a task by that error. This discards the tasks whose distant date such an error
+   * explains, as an operator would.
+   */
+  private void discardMisdatedTasks() {
+    long nowSeconds = world.getTrueDateSeconds();
+    long leadSeconds = world.bucket().getDateErrors().getMaxLeadSeconds(0, nowSeconds);
+    if (leadSeconds == 0) {
+      return;
+    }
+    long minDateSeconds = nowSeconds + MAX_TASK_DELAY_SECONDS;
+    cellReader
+        .get()
+        .forEach((cell, state) ->
+            Tasks.streamTasks(state.data())
+                .filter(task -> task.getDateSeconds() > minDateSeconds)
+                .filter(task -> task.getDateSeconds() <= minDateSeconds + leadSeconds)
+                .forEach(
+                    task -> fleet.sendRequest(buildDiscard(cell, task.getSequence()), _ -> {})));
+  }
+
+  private static CellRequest buildDiscard(CellId cell, long sequence) {
+    return SystemCommands.buildCommand(cell.type(), cell.id())
+        .setDiscardedSequence(sequence)
+        .build();
   }
 
   private String describePendingWork() {
@@ -208,11 +241,7 @@ public final class CheckoutWorkload {
                     Tasks.streamTasks(state.data()).map(StoredTask::getSequence),
                     Continuations.streamContinuations(state.data())
                         .map(stored -> stored.getContinuation().getSequence()))
-                .forEach(sequence ->
-                    discardRequests.add(
-                        SystemCommands.buildCommand(cell.type(), cell.id())
-                            .setDiscardedSequence(sequence)
-                            .build())));
+                .forEach(sequence -> discardRequests.add(buildDiscard(cell, sequence))));
     if (!stopped && !discardRequests.isEmpty()) {
       fleet.sendRequest(random.pickElement(discardRequests), _ -> {});
     }
