@@ -41,7 +41,7 @@ and the previous page's acknowledgement proves that too. So a wakeup reuses the 
 | In virtual time, with free CPUs | 4,255; 4,405; 4,587 | 5,847; 5,882; 6,269 |
 | Processes, five rounds on new JVMs | 1,989; 2,510; 3,146; 3,068; 3,202 | 2,483; 3,462; 3,917; 3,714; 4,031 |
 
-A run without the barrier beside other load on the machine had 1,372-2,893, with up to twice the CPU time per round. The first round costs about four times the CPU of a later one, because
+Two more runs without the barrier, beside other load on the machine, had 1,372-2,893 and 1,447-2,896, with up to twice the CPU time per round. The first round costs about four times the CPU of a later one, because
 the warm-up sends no messages. A profile of the event loops had no dominant method.
 
 The first version accepted any deadline that was not too early. The simulator set the store's `Date` ahead, and the cell then reused a deadline that owners
