@@ -116,6 +116,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Dividing a request's time into stages](request-stages.md)
 - [A backup pauses messages, not writes](backup-cut.md)
 - [Restoring in place: locks with a number instead of a wait](restore-in-place.md)
+- [Accepting the loss of an object](accept-loss.md)
 - [History in epochs of one second](history.md)
 - [Bulk commands keep no record of their progress](bulk-commands.md)
 - [`dev --watch` restarts the node inside its JVM](dev-watch.md)

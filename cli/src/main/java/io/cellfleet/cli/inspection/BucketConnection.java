@@ -135,7 +135,7 @@ public final class BucketConnection implements AutoCloseable {
         && !callReader(BucketReader::containsAnyLease);
   }
 
-  void checkCopyComplete() {
+  public void checkCopyComplete() {
     callOnLoop(() -> new BackupRequestStore(scope, createBucket()).checkCopyComplete());
   }
 

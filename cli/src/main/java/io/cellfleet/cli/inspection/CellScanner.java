@@ -71,7 +71,7 @@ final class CellScanner {
     this.connection = connection;
     this.handler = handler;
     connection.checkCopyComplete();
-    this.tree = new ShardTree(connection, this::recordDamage);
+    this.tree = new ShardTree(connection, (_, corruption) -> recordDamage(corruption));
   }
 
   boolean isBucketUninitialized() {

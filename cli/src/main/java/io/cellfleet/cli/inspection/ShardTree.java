@@ -11,26 +11,26 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Gatherers;
 
 /** Reads the tree of ownership records, and continues below a damaged one. Thread-safe. */
-final class ShardTree {
+public final class ShardTree {
   private static final int MAX_CONCURRENT_READS = 64;
 
   /**
    * A stored record that holds cells: a leaf, or a parent whose split is pending. {@code successor}
    * is empty unless a handoff is prepared.
    */
-  record Assignment(ShardId shard, ShardOwner owner, String successor) {}
+  public record Assignment(ShardId shard, ShardOwner owner, String successor) {}
 
   private record Visit(List<Assignment> assignments, List<ShardId> children) {}
 
   private final BucketConnection connection;
-  private final Consumer<CorruptObjectException> damageHandler;
+  private final BiConsumer<ShardId, CorruptObjectException> damageHandler;
   private final Set<ShardId> listedShards;
 
-  ShardTree(BucketConnection connection, Consumer<CorruptObjectException> damageHandler) {
+  public ShardTree(BucketConnection connection, BiConsumer<ShardId, CorruptObjectException> damageHandler) {
     this.connection = connection;
     this.damageHandler = damageHandler;
     this.listedShards = Set.copyOf(connection.callReader(BucketReader::listShards));
@@ -42,7 +42,7 @@ final class ShardTree {
   }
 
   /** Returns the owners of {@code hashes}. It retains no record, since they may be large. */
-  List<Assignment> listAssignments(Range<Long> hashes) {
+  public List<Assignment> listAssignments(Range<Long> hashes) {
     ShardId start =
         listedShards.stream()
             .filter(shard -> shard.getHashRange().encloses(hashes))
@@ -62,7 +62,7 @@ final class ShardTree {
   }
 
   /** Reads the current leaves at or below {@code shard} that overlap {@code hashes}. */
-  List<OwnershipRecord> readLeaves(ShardId shard, Range<Long> hashes) {
+  public List<OwnershipRecord> readLeaves(ShardId shard, Range<Long> hashes) {
     if (!overlaps(shard, hashes)) {
       return List.of();
     }
@@ -89,7 +89,7 @@ final class ShardTree {
               List.of(new Assignment(shard, ShardOwner.of(record), record.getSuccessor())),
               List.of());
     } catch (CorruptObjectException corruption) {
-      damageHandler.accept(corruption);
+      damageHandler.accept(shard, corruption);
       boolean hasDescendant =
           listedShards.stream()
               .anyMatch(listed ->

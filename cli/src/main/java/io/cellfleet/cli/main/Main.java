@@ -24,6 +24,7 @@ import io.cellfleet.cli.inspection.SettingsCommand;
 import io.cellfleet.cli.inspection.TasksCommand;
 import io.cellfleet.cli.node.NodeCommand;
 import io.cellfleet.cli.pending.PendingCommand;
+import io.cellfleet.cli.repair.AcceptLossCommand;
 import io.cellfleet.cli.rollout.DrainCommand;
 import io.cellfleet.cli.rollout.FinalizeCommand;
 import io.cellfleet.cli.rollout.RolloutCommand;
@@ -71,6 +72,7 @@ public final class Main {
           FinalizeCommand.class,
           InspectCommand.class,
           DoctorCommand.class,
+          AcceptLossCommand.class,
           SettingsCommand.class,
           PendingCommand.class,
           TasksCommand.class,

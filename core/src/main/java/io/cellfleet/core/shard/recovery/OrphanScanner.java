@@ -56,6 +56,7 @@ public final class OrphanScanner implements RouteRepair {
   private static final int MAX_REQUESTED_RANK = 3;
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+  private static final Duration UNREADABLE_RETRY_INTERVAL = Duration.ofSeconds(2);
   private static final Duration DAMAGE_RETRY_INTERVAL = Duration.ofSeconds(10);
   private static final int MAX_CONCURRENT_RESOLUTIONS = 24;
 
@@ -279,8 +280,7 @@ public final class OrphanScanner implements RouteRepair {
     ShardId shard = ShardId.of(route);
     if (resolvingShards.size() >= MAX_CONCURRENT_RESOLUTIONS
         || resolvingShards.contains(shard)
-        || !scope.hasElapsed(
-            orphan.attemptNanos, orphan.failure == null ? RETRY_INTERVAL : DAMAGE_RETRY_INTERVAL)) {
+        || !scope.hasElapsed(orphan.attemptNanos, getRetryInterval(orphan))) {
       return;
     }
     // No node can claim the shard of an owner whose recovery has failed, so skip the rank delay and
@@ -302,6 +302,13 @@ public final class OrphanScanner implements RouteRepair {
               resolvingShards.remove(shard);
               scanTask.requestRun();
             }));
+  }
+
+  private static Duration getRetryInterval(Orphan orphan) {
+    if (orphan.failure == null) {
+      return RETRY_INTERVAL;
+    }
+    return orphan.failure.isUnreadable() ? UNREADABLE_RETRY_INTERVAL : DAMAGE_RETRY_INTERVAL;
   }
 
   private boolean hasRankDelayElapsed(Route route, Orphan orphan) {

@@ -236,6 +236,13 @@ public final class ShardClaimer {
     if (!acceptingShards.getAsBoolean()) {
       return completedFuture(null);
     }
+    if (!record.value().getLostKey().isEmpty()) {
+      return failedFuture(
+          new CorruptObjectException(
+              record.value().getLostKey(),
+              "is being given up; if `cellfleet accept-loss` has ended, repeat it with that key",
+              /* isUnreadable= */ true));
+    }
     if (FormatVersion.isFormat2(record.value()) && !ownLease.isFleetFinalized()) {
       // An older node could still recover this incarnation. The claim is repeated after the
       // upgrade.

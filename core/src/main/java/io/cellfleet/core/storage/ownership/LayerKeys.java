@@ -45,6 +45,12 @@ public final class LayerKeys {
     return isFromEarlierGeneration(key, shard, Long.MAX_VALUE);
   }
 
+  /** Returns the generation in {@code key}, or 0 if that is not the key of a layer. */
+  public static long parseGeneration(String key) {
+    Matcher matcher = KEY_PATTERN.matcher(key);
+    return matcher.matches() ? Long.parseLong(matcher.group(2)) : 0;
+  }
+
   private static String formatHash(long hash) {
     return HexFormat.of().toHexDigits(hash << HASH_SHIFT);
   }

@@ -33,6 +33,11 @@ public final class LogKeys {
     return getMarkPrefix(log.getWriter()) + log.getNumber() + "/";
   }
 
+  /** Returns whether {@code key} is that of a segment or a mark of {@code log}. */
+  public static boolean containsKey(LogDescriptor log, String key) {
+    return key.startsWith(getLogPrefix(log)) || key.startsWith(getMarkPrefix(log));
+  }
+
   public static List<String> listMarkKeys(LogDescriptor log, long firstIndex, long endIndex) {
     return LongStream.range(firstIndex, endIndex)
         .mapToObj(index -> getMarkPrefix(log) + HexFormat.of().toHexDigits(index, SLOT_DIGITS))

@@ -1,11 +1,13 @@
 package io.cellfleet.core.storage.layer;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Layer;
@@ -25,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +117,43 @@ class CellFileTest {
         .isInstanceOf(CorruptObjectException.class)
         .hasMessageContaining(file.getKey());
     assertThat(reader.mayContain(List.of(file), cells.get(7).getHash())).isTrue();
+  }
+
+  @Test
+  void salvagesIntactCellsAndReportsHashOfEveryOther() {
+    Map<ByteString, Optional<ByteString>> entries = new HashMap<>();
+    for (int index = 100; index < 400; index++) {
+      entries.put(ByteString.copyFromUtf8("key" + index), Optional.of(createValue()));
+    }
+    List<CellChange> cells = new ArrayList<>(buildCells(500));
+    cells.add(buildCell("large", entries));
+    cells.add(buildCell("CLF\1 is no frame", Map.of()));
+    cells.sort(Comparator.comparing(CellId::of));
+    Layer file = writeFile(cells);
+    ByteString intact = requireNonNull(environment.store.objects.get(file.getKey()));
+    assertThat(LayerSalvage.scanObject(file.getKey(), intact).findLostHashes(file).asRanges())
+        .isEmpty();
+
+    for (int offset = 0; offset < intact.size(); offset += 3_001) {
+      ByteString flipped = TestBytes.flipBit(intact, offset * Byte.SIZE);
+      for (ByteString body : List.of(flipped, intact.substring(0, offset))) {
+        environment.store.objects.put(file.getKey(), body);
+        LayerSalvage salvage = LayerSalvage.scanObject(file.getKey(), body);
+        RangeSet<Long> lostHashes = salvage.findLostHashes(file);
+        Map<CellId, ByteString> salvaged =
+            readRange(salvage.layer(), ShardId.ROOT.getHashRange()).stream()
+                .collect(Collectors.toMap(CellId::of, CellChange::getData));
+
+        assertThat(cells)
+            .allMatch(cell ->
+                salvaged.containsKey(CellId.of(cell))
+                    ? cell.getData().equals(salvaged.get(CellId.of(cell)))
+                    : lostHashes.contains(cell.getHash()));
+        if (body.equals(flipped)) {
+          assertThat(cells).filteredOn(cell -> lostHashes.contains(cell.getHash())).hasSizeLessThan(60);
+        }
+      }
+    }
   }
 
   private LayerStore createStore() {

@@ -1,0 +1,43 @@
+# Accepting the loss of an object
+
+**Decision.** The operator's process rewrites each affected shard from what remains, and publishes it as released. A cell returns to the last state that its
+intact changes give without a gap. Nodes only refuse to claim a record that the command has locked.
+
+## Problem
+
+One damaged layer, roll-up or ownership record failed its cells for good, unless the bucket had versions. The only way out was to replace the whole fleet by a
+backup, which loses every cell's writes since then.
+
+## Options
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| Who repairs | The nodes, after a declaration in the bucket | They could use resident cells. But each claim, load and merge would need a second, rarely run path, and the names would need a stored report |
+| | **The command** | It uses conditional writes and fences, which are safe at any moment |
+| The changes after a lost one | Apply them anyway | It keeps more bytes, but yields a state that never existed: a map's count would differ from its entries |
+| | **Discard them** | Except a deletion, or deleted data would return |
+| The version of an affected cell | Keep it | A later write would reuse a version, which `If-Match` trusts. A task would reuse its idempotency key, and a provider would drop the new payment |
+| | **Add 10⁹ to it and to the message sequence** | Also if the loss is only possible |
+| Which cells to name | The object's whole hash range | A flush spans its shard |
+| | **Those without a continuous change after the gap** | Intact blocks are found by their frame headers and checksums, so this needs no index |
+| The layers of a lost ownership record | **Every layer that starts in the shard, and all recovered records** | Versions order them. Only the record's inline changes and key files are lost |
+| Its owner | Ask the admin API, or add the owner to the version mark | Neither sees a claim whose write has been applied and whose node is paused |
+| | **Fence every node, one at a time** | Slow in a large fleet, but it needs no assumption |
+| History | Publish the repair as changes | The feed's consumers would see a gap in versions either way. The command refuses while history is on |
+
+A fenced owner's shards are claimed within milliseconds, so the command would lose every race for the record. It therefore first sets `lost_key`. Safety does not
+depend on that field, because the final write is conditional.
+
+The command runs the whole repair twice, the first time without writing. That preview is also the proof that each key is damaged and needed.
+
+## Tests
+
+`AcceptLossIT` runs a node process with a damaged layer beside concurrent writes, with all roll-ups, segments and marks of a crashed node damaged, and with two
+ownership records and a version mark. `CellFileTest` damages a file with a paged cell at every 3,001st byte.
+
+## Not done
+
+- A damaged lease. Without it, the logs that its node used are unknown, so all would have to be sealed.
+- A key file, for which the runbook has another procedure.
+- Writing a running owner's resident cells, which would often avoid the loss of a layer altogether.
+- The simulator does not run the command.
