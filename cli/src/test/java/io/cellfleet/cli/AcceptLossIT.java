@@ -66,7 +66,10 @@ class AcceptLossIT {
     await()
         .atMost(TIMEOUT)
         .until(() ->
-            bucket.listKeys().stream().filter(key -> key.matches("original/shards/s[01]{4}")).count() == 16);
+            bucket.listKeys().stream()
+                    .filter(key -> key.matches("original/shards/s[01]{4}"))
+                    .count()
+                == 16);
     CELL_IDS.forEach(id -> assertThat(fleet.addNote(id, "stored")).isEqualTo(200));
     assertThat(fleet.runCommand("backup", "--to=s3://cellfleet/backup").exitCode()).isZero();
     fleet.killNodes();
@@ -246,7 +249,8 @@ class AcceptLossIT {
   }
 
   private void addNotes(List<String> ids, String text) {
-    assertThat(ids.stream().gather(Gatherers.mapConcurrent(8, (String id) -> fleet.addNote(id, text))))
+    assertThat(
+            ids.stream().gather(Gatherers.mapConcurrent(8, (String id) -> fleet.addNote(id, text))))
         .containsOnly(200);
     ids.forEach(id -> notesByCell.get(id).add(text));
   }

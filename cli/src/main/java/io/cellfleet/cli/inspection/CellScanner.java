@@ -176,7 +176,7 @@ final class CellScanner {
                 () ->
                     findDamage(() ->
                             connection.callReader(
-                                reader -> reader.verifyLargeChanges(new OwnerLog(List.of(record)))))
+                                reader -> reader.verifyLargeChanges(List.of(record))))
                         .ifPresent(failure -> failures.put(record, failure))));
     return failures;
   }

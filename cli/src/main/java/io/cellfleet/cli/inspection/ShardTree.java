@@ -30,7 +30,8 @@ public final class ShardTree {
   private final BiConsumer<ShardId, CorruptObjectException> damageHandler;
   private final Set<ShardId> listedShards;
 
-  public ShardTree(BucketConnection connection, BiConsumer<ShardId, CorruptObjectException> damageHandler) {
+  public ShardTree(
+      BucketConnection connection, BiConsumer<ShardId, CorruptObjectException> damageHandler) {
     this.connection = connection;
     this.damageHandler = damageHandler;
     this.listedShards = Set.copyOf(connection.callReader(BucketReader::listShards));

@@ -86,7 +86,8 @@ public final class AcceptLossCommand implements Runnable {
     }
     if (output.isClosed()) {
       throw new CommandException(
-          "cannot write to stdout, so shard %s was not repaired; repeat the command".formatted(shard));
+          "cannot write to stdout, so shard %s was not repaired; repeat the command"
+              .formatted(shard));
     }
   }
 }

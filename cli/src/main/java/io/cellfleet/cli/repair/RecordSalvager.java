@@ -23,8 +23,8 @@ import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.reader.BucketReader;
 import io.cellfleet.core.storage.segment.LogContent;
-import io.cellfleet.core.storage.segment.LogReader;
 import io.cellfleet.core.storage.segment.LogKeys;
+import io.cellfleet.core.storage.segment.LogReader;
 import io.cellfleet.core.storage.segment.LogSealer;
 import java.time.Duration;
 import java.time.Instant;
@@ -32,11 +32,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /**
  * Reads the records of incarnations, as far as they are not lost.
@@ -246,7 +243,10 @@ final class RecordSalvager {
         store.await(() -> store.bucket().read(key, LogMark.parser(), PRIORITY));
         return true;
       }
-      return !store.await(() -> store.bucket().read(key, Segment.parser(), PRIORITY)).value().getSeal();
+      return !store
+          .await(() -> store.bucket().read(key, Segment.parser(), PRIORITY))
+          .value()
+          .getSeal();
     } catch (CorruptObjectException _) {
       return false;
     }

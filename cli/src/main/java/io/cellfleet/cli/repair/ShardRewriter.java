@@ -102,7 +102,9 @@ record ShardRewriter(
     List<LogRecord> logged =
         countChildren(shard) == 2 ? List.of() : readRecordsOfAllIncarnations(shard);
     List<String> layerKeys =
-        store.await(() -> store.bucket().listKeys(LayerKeys.getPrefix(shard), "", PRIORITY)).stream()
+        store
+            .await(() -> store.bucket().listKeys(LayerKeys.getPrefix(shard), "", PRIORITY))
+            .stream()
             .filter(layerKey -> LayerKeys.startsInShard(layerKey, shard))
             .toList();
     long generation =
@@ -182,7 +184,9 @@ record ShardRewriter(
   private Versioned<OwnershipRecord> lockRecord(ShardId shard, String key) {
     while (true) {
       Versioned<OwnershipRecord> record = readRecord(shard);
-      if (preview || OwnershipStore.isSplit(record.value()) || !record.value().getLostKey().isEmpty()) {
+      if (preview
+          || OwnershipStore.isSplit(record.value())
+          || !record.value().getLostKey().isEmpty()) {
         return record;
       }
       store.await(() ->
@@ -220,7 +224,8 @@ record ShardRewriter(
         },
         cells -> {
           cells.forEach(cell -> cell.loss().ifPresent(losses::add));
-          List<CellChange> changes = cells.stream().flatMap(cell -> cell.change().stream()).toList();
+          List<CellChange> changes =
+              cells.stream().flatMap(cell -> cell.change().stream()).toList();
           if (!preview) {
             store.await(() -> writer.appendChanges(changes));
           }

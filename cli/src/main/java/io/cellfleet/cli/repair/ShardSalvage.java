@@ -119,14 +119,15 @@ final class ShardSalvage {
       Range<Long> range, Consumer<List<CellChange>> changeHandler) {
     var storedRecords =
         store
-            .await(
-                () -> Futures.mapAll(layers, layer -> store.layers().readRange(layer, range, PRIORITY)))
+            .await(() ->
+                Futures.mapAll(layers, layer -> store.layers().readRange(layer, range, PRIORITY)))
             .iterator();
     var cells = new RangeCells();
     List<CellChange> laterChanges = new ArrayList<>();
     for (Source source : sources) {
       switch (source) {
-        case StoredLayer _ -> storedRecords.next().forEach(stored -> cells.addChange(stored.getChange()));
+        case StoredLayer _ ->
+            storedRecords.next().forEach(stored -> cells.addChange(stored.getChange()));
         case Gap(RangeSet<Long> hashes) -> cells.addGap(hashes);
         case Change(LogRecord record) when range.contains(LogRecords.getHash(record)) -> {
           List<CellChange> changes = resolveChange(record);
@@ -148,8 +149,8 @@ final class ShardSalvage {
   private List<CellChange> resolveChange(LogRecord record) {
     return !record.hasReference()
         ? List.of(record.getChange())
-        : lost.readUnlessLost(
-                () -> store.await(() -> store.layers().resolveReferences(List.of(record), PRIORITY)))
+        : lost.readUnlessLost(() ->
+                store.await(() -> store.layers().resolveReferences(List.of(record), PRIORITY)))
             .map(resolved -> List.of(resolved.getFirst().getChange()))
             .orElse(List.of());
   }

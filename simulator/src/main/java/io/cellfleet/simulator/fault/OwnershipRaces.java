@@ -6,6 +6,7 @@ import static io.cellfleet.simulator.environment.Choice.ISOLATION_WITH_WRONG_CLO
 import static io.cellfleet.simulator.environment.Choice.REPEATS_ACROSS_HANDOFF;
 import static io.cellfleet.simulator.environment.Choice.RETURNED_SHARD;
 import static io.cellfleet.simulator.environment.Choice.STALLED_HANDOFF_RECORD;
+import static io.cellfleet.simulator.environment.Choice.STALLED_PREPARED_CLAIM;
 import static io.cellfleet.simulator.environment.Choice.STALLED_RECOVERY;
 import static io.cellfleet.simulator.environment.Choice.SUCCESSIVE_DRAINS;
 import static io.cellfleet.simulator.environment.Choice.UNCOMMITTED_TRANSFER;
@@ -38,6 +39,8 @@ public record OwnershipRaces(
     Clients clients,
     FaultSchedule schedule,
     FaultInjector injector) {
+  private static final long STALL_NANOS = 30 * Nanos.SECOND;
+
   /** Advances simulated time until the sequence is over. */
   void runRace(NodeProcess target) {
     switch (world
@@ -53,6 +56,8 @@ public record OwnershipRaces(
             EXHAUSTED_LOG_WINDOWS,
             STALLED_HANDOFF_RECORD,
             STALLED_HANDOFF_RECORD,
+            STALLED_PREPARED_CLAIM,
+            STALLED_PREPARED_CLAIM,
             UNCOMMITTED_TRANSFER,
             ISOLATION_WITH_WRONG_CLOCK,
             SUCCESSIVE_DRAINS,
@@ -65,7 +70,11 @@ public record OwnershipRaces(
       case DELAYED_FORWARDS -> delayForwards(target);
       case REPEATS_ACROSS_HANDOFF -> repeatCommandsAcrossHandoff(target);
       case EXHAUSTED_LOG_WINDOWS -> exhaustLogWindows(target);
-      case STALLED_HANDOFF_RECORD -> stallHandoffRecord(target);
+      case STALLED_HANDOFF_RECORD ->
+          stallNextRecord(
+              target, () -> operator.terminateNode(target, STALL_NANOS, /* restart= */ true));
+      case STALLED_PREPARED_CLAIM ->
+          stallNextRecord(target, () -> crashProcess(target, STALL_NANOS));
       case UNCOMMITTED_TRANSFER -> loseTransfer(target);
       case ISOLATION_WITH_WRONG_CLOCK -> {
         injector.injectFault(FaultKind.CLOCK_RATE, target, 5 * Nanos.SECOND);
@@ -79,13 +88,12 @@ public record OwnershipRaces(
   private void stallRecovery(NodeProcess target) {
     String keyPrefix =
         world.random().nextBoolean() ? "shards/" : "leases/" + target.getIncarnation().orElse("-");
-    long stallNanos = 30 * Nanos.SECOND;
     clients.sendWriteBurst(target, 0, Nanos.SECOND);
     world.queue().runFor(Nanos.SECOND / 2);
-    crashProcess(target, stallNanos);
-    fleet.pickProcess(_ -> true).ifPresent(process -> crashProcess(process, stallNanos));
+    crashProcess(target, STALL_NANOS);
+    fleet.pickProcess(_ -> true).ifPresent(process -> crashProcess(process, STALL_NANOS));
     for (NodeProcess process : fleet.getProcesses()) {
-      new MessageFaults(schedule, stallNanos, 1)
+      new MessageFaults(schedule, STALL_NANOS, 1)
           .failStoreRequests(
               process,
               FaultKind.STORE_REQUEST_LOSS,
@@ -94,7 +102,7 @@ public record OwnershipRaces(
                   request instanceof StoreRequest.Replace write
                       && write.key().startsWith(keyPrefix));
     }
-    world.queue().runFor(stallNanos - Nanos.SECOND);
+    world.queue().runFor(STALL_NANOS - Nanos.SECOND);
     fleet.getProcesses().forEach(process -> crashProcess(process, Nanos.SECOND));
     world.queue().runFor(10 * Nanos.SECOND);
   }
@@ -153,17 +161,16 @@ public record OwnershipRaces(
   }
 
   /**
-   * The targets of logged handoffs serve while no record names them as owners. Then the source or a
-   * target crashes, garbage collection runs, and all crash.
+   * After {@code removeSource}, the successors of logged handoffs or prepared claims serve while no
+   * record names them as owners. Then another node crashes, garbage collection runs, and all crash.
    */
-  private void stallHandoffRecord(NodeProcess source) {
+  private void stallNextRecord(NodeProcess source, Runnable removeSource) {
     if (!source.isReady()) {
       return;
     }
-    long stallNanos = 30 * Nanos.SECOND;
     List<NodeProcess> processes = fleet.getProcesses();
     for (NodeProcess process : processes) {
-      new MessageFaults(schedule, stallNanos, 1)
+      new MessageFaults(schedule, STALL_NANOS, 1)
           .failStoreRequests(
               process,
               FaultKind.STORE_REQUEST_LOSS,
@@ -175,12 +182,12 @@ public record OwnershipRaces(
     }
     clients.sendWriteBurst(source, 0, Nanos.SECOND / 2);
     world.queue().runFor(Nanos.SECOND / 2);
-    operator.terminateNode(source, stallNanos, /* restart= */ true);
+    removeSource.run();
     processes.forEach(process -> clients.sendWriteBurst(process, 0, 3 * Nanos.SECOND));
     world.queue().runFor(world.random().nextLong(5 * Nanos.SECOND));
     if (world.random().nextBoolean()) {
-      fleet.pickProcess(_ -> true).ifPresent(process -> crashProcess(process, stallNanos));
-      world.queue().runFor(stallNanos - 6 * Nanos.SECOND);
+      fleet.pickProcess(_ -> true).ifPresent(process -> crashProcess(process, STALL_NANOS));
+      world.queue().runFor(STALL_NANOS - 6 * Nanos.SECOND);
     }
     fleet.getProcesses().forEach(process -> crashProcess(process, Nanos.SECOND));
     world.queue().runFor(10 * Nanos.SECOND);

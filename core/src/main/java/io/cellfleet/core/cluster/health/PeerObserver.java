@@ -14,8 +14,11 @@ import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.proto.PeerResponse;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,8 @@ public final class PeerObserver {
   private final EventLoopMonitor eventLoop;
   private final StoreMonitor store;
   private final LeaseKeeper lease;
+  private final List<Consumer<Member>> suspicionListeners = new ArrayList<>();
+  private long contactNanos;
 
   public PeerObserver(
       TaskScope scope,
@@ -56,7 +61,18 @@ public final class PeerObserver {
     this.lease = lease;
   }
 
+  /** Calls {@code listener} with each observed peer that has missed two heartbeats. */
+  public void addSuspicionListener(Consumer<Member> listener) {
+    suspicionListeners.add(listener);
+  }
+
+  /** Returns when this node last received a heartbeat, or an answer to one. */
+  long getContactNanos() {
+    return contactNanos;
+  }
+
   public Heartbeat answerHeartbeat(HeartbeatRequest request) {
+    contactNanos = scope.readNanos();
     Heartbeat.Builder answer =
         Heartbeat.newBuilder()
             .setStoreSilent(store.isSilent())
@@ -91,10 +107,13 @@ public final class PeerObserver {
       Member peer, HeartbeatRequest request) {
     return peers
         .sendControl(peer, PeerRequest.newBuilder().setHeartbeat(request))
-        .thenApply(response ->
-            Optional.of(response)
-                .filter(PeerResponse::hasHeartbeat)
-                .map(PeerResponse::getHeartbeat));
+        .thenApply(response -> {
+          if (!response.hasHeartbeat()) {
+            return Optional.empty();
+          }
+          contactNanos = scope.readNanos();
+          return Optional.of(response.getHeartbeat());
+        });
   }
 
   /**
@@ -139,6 +158,9 @@ public final class PeerObserver {
                 && (storeProbe == null || storeProbe.getNow(false));
         result.complete(conclusive ? Observation.UNRESPONSIVE : Observation.INCONCLUSIVE);
       } else if (!result.isDone()) {
+        if (count == HEARTBEAT_COUNT - 2) {
+          suspicionListeners.forEach(listener -> listener.accept(peer));
+        }
         scope.spawn(
             sendHeartbeat(peer, HeartbeatRequest.getDefaultInstance())
                 .thenAccept(this::recordAnswer));

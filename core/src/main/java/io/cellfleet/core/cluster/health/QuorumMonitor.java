@@ -1,13 +1,18 @@
 package io.cellfleet.core.cluster.health;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.cellfleet.core.base.async.CoalescingTask;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.proto.Heartbeat;
 import io.cellfleet.core.proto.HeartbeatRequest;
-import io.cellfleet.core.spi.Scheduler;
+import io.cellfleet.core.proto.LeaseState;
+import io.cellfleet.core.proto.LogDescriptor;
+import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
+import io.cellfleet.core.storage.segment.LogKeys;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,12 +21,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * Decides on which side of a partition this node is.
  *
- * <p>A node that most peers do not answer first suspends its writes for a moment, because each
- * would make a fence or a seal fail. It then sets {@code cut_off} in its lease, and renews that
- * more often. A peer that sees those renewals knows that the node runs, so its silence is no stall.
- * If that peer reaches a majority, it may fence the node without a {@link FailureVote}, and so
- * regardless of the vote's limit and of overloaded observers. The node must not fence itself,
- * because its peers may all have failed.
+ * <p>A node without heartbeats delays its renewals and its own log, and one that most peers do not
+ * answer suspends all writes for a moment, because each would make a fence or a seal fail. It then
+ * sets {@code cut_off} in its lease, and suspends its writes again. A peer that sees that renewal
+ * knows that the node runs, so its silence is no stall. If that peer reaches a majority, it may
+ * fence the node without a {@link FailureVote}, and so regardless of the vote's limit and of
+ * overloaded observers. The node must not fence itself, because its peers may all have failed.
  *
  * <p>Not thread-safe. The node's event loop owns the instance.
  */
@@ -30,12 +35,21 @@ public final class QuorumMonitor {
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
 
   /** A vote normally fences the node and seals its logs within this time. */
-  private static final Duration WRITE_SUSPENSION = Duration.ofMillis(500);
+  private static final Duration WRITE_SUSPENSION = Duration.ofMillis(600);
 
-  private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(400);
+  /**
+   * The ring's monitor reads the version of the lease that it will fence after this silence. The
+   * answers to this node's own heartbeats end it, so it does not depend on being monitored.
+   */
+  private static final Duration MIN_VOTE_SILENCE = PeerObserver.HEARTBEAT_INTERVAL.plusMillis(30);
 
-  /** Peers fence the node within this time, if they can. Further renewals would gain nothing. */
-  private static final Duration FAST_RENEWAL_PERIOD = Duration.ofSeconds(3);
+  private static final Duration MAX_VOTE_SILENCE = Duration.ofMillis(600);
+
+  /** Requests that have entered at this node wait until it learns of its fence. */
+  private static final Duration FENCE_POLL_INTERVAL = Duration.ofMillis(60);
+
+  /** The first serves a vote, and the second a peer that has seen {@code cut_off} in the lease. */
+  private static final int SUSPENSION_COUNT = 2;
 
   private final TaskScope scope;
   private final Membership membership;
@@ -43,9 +57,8 @@ public final class QuorumMonitor {
   private final LeaseKeeper lease;
   private final SuspendableStore store;
   private final CoalescingTask probeTask;
-  private Scheduler.Timer renewalTimer = () -> {};
   private boolean cutOff;
-  private long changeNanos;
+  private long changeCount;
 
   public QuorumMonitor(
       TaskScope scope,
@@ -62,6 +75,9 @@ public final class QuorumMonitor {
   }
 
   public void startTimers() {
+    store.setGate(
+        LogKeys.getLogPrefix(LogDescriptor.newBuilder().setWriter(lease.getIncarnation()).build()),
+        () -> mayBeVotedOut() ? scope.waitUntil(() -> !mayBeVotedOut()) : completedFuture(null));
     membership.addListener(incarnation -> {
       Member member = membership.findMember(incarnation);
       if (member != null && isSilent(member)) {
@@ -98,6 +114,15 @@ public final class QuorumMonitor {
     return !answer.getRetired() && !answer.getCallerFenced();
   }
 
+  /**
+   * Returns whether peers may be holding a vote, whose fence or seals would conflict with a write.
+   */
+  private boolean mayBeVotedOut() {
+    return scope.hasElapsed(observer.getContactNanos(), MIN_VOTE_SILENCE)
+        && !scope.hasElapsed(observer.getContactNanos(), MAX_VOTE_SILENCE)
+        && membership.listMembers(member -> !member.isGone()).size() >= 2;
+  }
+
   /** A refused connection shows that the network works. */
   private static boolean isSilent(Member member) {
     return !member.isResponsive() && !member.isGone();
@@ -121,24 +146,49 @@ public final class QuorumMonitor {
     boolean previous = cutOff;
     cutOff = 2 * sample.stream().filter(QuorumMonitor::isSilent).count() > sample.size() + 1;
     if (cutOff != previous) {
-      changeNanos = scope.readNanos();
+      changeCount++;
       var _ = lease.updateLease(draft -> draft.setCutOff(cutOff));
-      renewalTimer.cancel();
       if (cutOff) {
-        store.suspendWrites();
-        renewalTimer = scope.schedule(WRITE_SUSPENSION, this::renewLease);
+        suspendWrites(changeCount, SUSPENSION_COUNT);
       } else {
         store.resumeWrites();
       }
     }
   }
 
-  /** A renewal is also how this node learns that it has been fenced. */
-  private void renewLease() {
-    store.resumeWrites();
-    if (!scope.hasElapsed(changeNanos, FAST_RENEWAL_PERIOD)) {
-      var _ = lease.updateLeaseNow(_ -> {});
-      renewalTimer = scope.schedule(RENEWAL_INTERVAL, this::renewLease);
+  /** Each suspension ends with a renewal. A later change of {@code cutOff} cancels the rest. */
+  private void suspendWrites(long change, int remainingCount) {
+    if (change != changeCount || remainingCount == 0) {
+      return;
+    }
+    store.suspendWrites();
+    for (int index = 0; index < WRITE_SUSPENSION.dividedBy(FENCE_POLL_INTERVAL); index++) {
+      scope.schedule(FENCE_POLL_INTERVAL.multipliedBy(index), () -> pollOwnLease(change));
+    }
+    scope.schedule(
+        WRITE_SUSPENSION,
+        () -> {
+          if (change == changeCount) {
+            store.resumeWrites();
+            scope.spawn(
+                lease
+                    .updateLeaseNow(_ -> {})
+                    .thenRun(() -> suspendWrites(change, remainingCount - 1)));
+          }
+        });
+  }
+
+  /** The next renewal ends the incarnation if its lease is damaged. */
+  private void pollOwnLease(long change) {
+    if (change == changeCount) {
+      var _ =
+          membership
+              .refreshLease(lease.getIncarnation(), Priority.OWNERSHIP)
+              .thenAccept(stored -> {
+                if (stored.value().getState() != LeaseState.LIVE) {
+                  lease.handleFenced(stored.value());
+                }
+              });
     }
   }
 }

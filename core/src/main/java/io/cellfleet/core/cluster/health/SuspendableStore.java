@@ -7,6 +7,8 @@ import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Delays an incarnation's writes on request; see {@link QuorumMonitor}. Safety does not depend on
@@ -17,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 public final class SuspendableStore implements ObjectStore {
   private final ObjectStore store;
   private CompletableFuture<Void> resumption = completedFuture(null);
+  private Supplier<CompletableFuture<Void>> gate = () -> completedFuture(null);
+  private Predicate<StoreRequest> isGated = _ -> false;
 
   public SuspendableStore(ObjectStore store) {
     this.store = store;
@@ -24,6 +28,24 @@ public final class SuspendableStore implements ObjectStore {
 
   @Override
   public CompletableFuture<StoreResponse> send(StoreRequest request, Pool pool, Duration timeout) {
+    return pool == Pool.LEASE || isGated.test(request)
+        ? gate.get().thenCompose(_ -> sendAfterResumption(request, pool, timeout))
+        : sendAfterResumption(request, pool, timeout);
+  }
+
+  /**
+   * Each renewal, and each new object under {@code keyPrefix}, waits for a result of {@code
+   * newGate}.
+   */
+  void setGate(String keyPrefix, Supplier<CompletableFuture<Void>> newGate) {
+    gate = newGate;
+    isGated =
+        request ->
+            request instanceof StoreRequest.Create create && create.key().startsWith(keyPrefix);
+  }
+
+  private CompletableFuture<StoreResponse> sendAfterResumption(
+      StoreRequest request, Pool pool, Duration timeout) {
     return !resumption.isDone()
             && (request instanceof StoreRequest.Create || request instanceof StoreRequest.Replace)
         ? resumption.thenCompose(_ -> store.send(request, pool, timeout))

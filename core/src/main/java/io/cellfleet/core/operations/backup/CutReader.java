@@ -7,7 +7,6 @@ import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
-import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.lease.LeaseStore;
@@ -15,8 +14,8 @@ import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.ownership.ShardOwner;
 import io.cellfleet.core.storage.reader.BucketReader;
+import io.cellfleet.core.storage.reader.BucketReader.OwnerLog;
 import io.cellfleet.core.storage.reader.BucketReader.UnresolvedLog;
-import io.cellfleet.core.storage.reader.RecordReplay;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -171,12 +170,12 @@ final class CutReader {
         Maps.uniqueIndex(logs, log -> log.lease().getIncarnation());
     return leaves.stream()
         .map(leaf -> {
-          List<LogRecord> logged =
+          OwnerLog logged =
               OwnershipStore.listLogOwners(leaf).stream()
                   .flatMap(owner -> Stream.ofNullable(logsByOwner.get(owner)))
-                  .flatMap(log -> log.records().stream())
-                  .toList();
-          return ShardImage.of(leaf, RecordReplay.selectLaterChanges(leaf, logged));
+                  .map(OwnerLog::of)
+                  .reduce(OwnerLog.EMPTY, OwnerLog::addRecords);
+          return ShardImage.of(leaf, logged.selectLaterChanges(leaf));
         })
         .toList();
   }

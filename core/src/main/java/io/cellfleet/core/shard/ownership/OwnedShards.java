@@ -214,16 +214,33 @@ public final class OwnedShards {
     return adoption;
   }
 
-  /** The source or a claim may have been first. They write the same layers and changes. */
+  /**
+   * Serves a shard whose claim this incarnation has prepared, and writes {@code claim} meanwhile.
+   * That has the ETag of the prepared record.
+   */
+  public CompletableFuture<Void> activatePreparedClaim(Versioned<OwnershipRecord> claim) {
+    return activateBeforeRecord(
+        claim, createEmptyCache(claim.value()), completedFuture(Optional.empty()));
+  }
+
+  /**
+   * The source or a claim may have been first. Its record holds the same cells, but a claim may
+   * have moved the changes that this node has replayed into further files.
+   */
   private CompletableFuture<Versioned<OwnershipRecord>> storeRecord(
       Versioned<OwnershipRecord> record) {
     return endOnCorruption(
             store.replaceRecord(record, record.value().toBuilder(), Priority.OWNERSHIP))
         .thenCompose(result ->
-            OwnershipStore.toRoute(result.current().value())
-                    .equals(OwnershipStore.toRoute(record.value()))
+            hasSameRouteAndFiles(result.current().value(), record.value())
                 ? completedFuture(result.current())
                 : requireApplied(result));
+  }
+
+  private static boolean hasSameRouteAndFiles(OwnershipRecord first, OwnershipRecord second) {
+    return OwnershipStore.toRoute(first).equals(OwnershipStore.toRoute(second))
+        && first.getLayersList().equals(second.getLayersList())
+        && first.getKeys().getRunsList().equals(second.getKeys().getRunsList());
   }
 
   /** Returns nothing if the generation of {@code record} must not be served. */
@@ -278,7 +295,12 @@ public final class OwnedShards {
    */
   public CompletableFuture<CasResult<OwnershipRecord>> writeRecord(
       Shard shard, OwnershipRecord.Builder replacement, Priority priority) {
-    long generation = shard.getRecord().value().getGeneration();
+    OwnershipRecord expected = shard.getRecord().value();
+    // An owner that has not learned of its fence can have read such a record, with its ETag.
+    if (expected.getSuccessorClaims() || !expected.getLostKey().isEmpty()) {
+      return abandonShards("another process is taking over shard " + shard.getId());
+    }
+    long generation = expected.getGeneration();
     return endOnCorruption(store.replaceRecord(shard.getRecord(), replacement, priority))
         .thenCompose(result ->
             result instanceof CasResult.Conflict<OwnershipRecord>

@@ -9,36 +9,42 @@ import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.PendingRecovery;
 import io.cellfleet.core.shard.keys.KeyIndex;
 import io.cellfleet.core.shard.ownership.RouteTable;
-import io.cellfleet.core.storage.bucket.Priority;
-import io.cellfleet.core.storage.bucket.Versioned;
+import io.cellfleet.core.shard.recovery.ClaimPreparer.ClaimBasis;
 import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.layer.Layers;
-import io.cellfleet.core.storage.ownership.OwnershipStore;
+import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * While a fenced node is being recovered, reads the ownership records, layers and key filters of
- * the shards that this node is likely to claim. An unused or outdated prefetch is harmless, because
- * a claim is a conditional write of the record.
+ * Gets ahead with the shards that this node is likely to claim. While their owner is suspect, it
+ * reads their ownership records. While the owner is being recovered, it reads their layers and key
+ * filters, and passes the records to {@link ClaimPreparer}. An unused or outdated read is harmless,
+ * because a claim and a preparation are conditional writes of the record.
  */
 final class ClaimPrefetcher {
-  private static final Duration RETENTION = Duration.ofSeconds(2);
+  private static final Duration RETENTION = Duration.ofSeconds(3);
+
+  /** A preparation doubles a claim's writes, which a failure of more nodes could not afford. */
+  private static final int MAX_PREPARED_OWNER_COUNT = 2;
 
   /** When most of the fleet has failed, the claims themselves use all of the store's capacity. */
   private static final int MAX_SHARD_COUNT = 24;
 
   private static final long NEWEST_LAYER_BYTES = 4 << 20;
 
-  private record PrefetchedRecord(
-      String owner, CompletableFuture<Versioned<OwnershipRecord>> read) {}
+  private record PrefetchedRecord(String owner, CompletableFuture<ClaimBasis> basis) {}
 
   private final TaskScope scope;
-  private final OwnershipStore store;
+  private final ClaimPreparer preparer;
   private final LayerStore layers;
   private final KeyIndex keys;
   private final RouteTable routes;
@@ -50,21 +56,25 @@ final class ClaimPrefetcher {
   ClaimPrefetcher(
       TaskScope scope,
       NodeConfig config,
-      OwnershipStore store,
+      ClaimPreparer preparer,
       LayerStore layers,
       KeyIndex keys,
       RouteTable routes,
       Membership membership,
       BooleanSupplier acceptingShards) {
     this.scope = scope;
-    this.store = store;
+    this.preparer = preparer;
     this.layers = layers;
     this.keys = keys;
     this.routes = routes;
     this.membership = membership;
     this.acceptingShards = acceptingShards;
     this.maxBytes = config.getMaxUncheckpointedBytes();
-    membership.addFenceListener(member -> prefetchShards(member.getIncarnation()));
+    membership.addFenceListener(this::prepareShards);
+    membership.addListener(incarnation ->
+        Optional.ofNullable(membership.findMember(incarnation))
+            .filter(member -> member.isGone() && !member.getStatus().getDraining())
+            .ifPresent(this::prefetchRecords));
   }
 
   void prefetchResult(PendingRecovery recovery) {
@@ -76,34 +86,81 @@ final class ClaimPrefetcher {
   }
 
   /** Reads the record of {@code shard}, or returns the one that was prefetched, at most once. */
-  CompletableFuture<Versioned<OwnershipRecord>> takeRecord(ShardId shard) {
-    PrefetchedRecord prefetched = records.remove(shard);
-    return prefetched != null ? prefetched.read() : store.readRecord(shard, Priority.OWNERSHIP);
+  CompletableFuture<ClaimBasis> takeRecord(ShardId shard) {
+    PrefetchedRecord prefetched = records.get(shard);
+    if (prefetched == null
+        || membership
+            .findEndedLease(prefetched.owner())
+            .filter(LeaseStore::hasFinalRecords)
+            .isEmpty()) {
+      return preparer.readRecord(shard);
+    }
+    records.remove(shard);
+    return prefetched.basis();
   }
 
-  private void prefetchShards(String owner) {
-    if (acceptingShards.getAsBoolean()) {
-      routes.getRoutes().stream()
-          .filter(route ->
-              route.getOwner().equals(owner)
-                  && membership.computeRank(route.getShard(), Member::isAcceptingShards, 1) == 0)
-          .limit(Math.max(0, MAX_SHARD_COUNT - records.size()))
-          .toList()
-          .forEach(route -> prefetchShard(ShardId.of(route), owner));
+  void prefetchRecords(Member suspect) {
+    if (isFailureIsolated(suspect)) {
+      listLikelyClaims(suspect)
+          .forEach(shard -> {
+            if (!records.containsKey(shard)) {
+              retainRecord(shard, suspect, preparer.readRecord(shard));
+            }
+          });
     }
   }
 
   /** A damaged object is reported by the claim or the load that needs it. */
-  private void prefetchShard(ShardId shard, String owner) {
-    var prefetched = new PrefetchedRecord(owner, store.readRecord(shard, Priority.OWNERSHIP));
+  private void prepareShards(Member owner) {
+    boolean prepares = isFailureIsolated(owner);
+    for (ShardId shard : listLikelyClaims(owner)) {
+      PrefetchedRecord prefetched = records.get(shard);
+      CompletableFuture<ClaimBasis> read =
+          prefetched == null ? preparer.readRecord(shard) : prefetched.basis();
+      retainRecord(
+          shard,
+          owner,
+          prepares ? read.thenCompose(basis -> preparer.prepareClaim(basis, owner)) : read);
+      var _ =
+          read.thenCompose(
+              basis -> keys.preloadFilters(shard, basis.record().value().getKeys().getRunsList()));
+      var _ = read.thenAccept(basis -> prefetchLayers(basis.record().value()));
+    }
+  }
+
+  private boolean isFailureIsolated(Member failed) {
+    return Stream.concat(
+                records.values().stream().map(PrefetchedRecord::owner),
+                membership.listMembers(member -> !member.isResponsive()).stream()
+                    .map(Member::getIncarnation))
+            .filter(owner -> !owner.equals(failed.getIncarnation()))
+            .distinct()
+            .count()
+        < MAX_PREPARED_OWNER_COUNT;
+  }
+
+  private List<ShardId> listLikelyClaims(Member owner) {
+    if (!acceptingShards.getAsBoolean()) {
+      return List.of();
+    }
+    long otherCount =
+        records.values().stream()
+            .filter(record -> !record.owner().equals(owner.getIncarnation()))
+            .count();
+    Predicate<Member> isCandidate = member -> member.isAcceptingShards() && !member.equals(owner);
+    return routes.getRoutes().stream()
+        .filter(route ->
+            route.getOwner().equals(owner.getIncarnation())
+                && membership.computeRank(route.getShard(), isCandidate, 1) == 0)
+        .limit(Math.max(0, MAX_SHARD_COUNT - otherCount))
+        .map(ShardId::of)
+        .toList();
+  }
+
+  private void retainRecord(ShardId shard, Member owner, CompletableFuture<ClaimBasis> basis) {
+    var prefetched = new PrefetchedRecord(owner.getIncarnation(), basis);
     records.put(shard, prefetched);
     scope.schedule(RETENTION, () -> records.remove(shard, prefetched));
-    var _ =
-        prefetched
-            .read()
-            .thenCompose(
-                record -> keys.preloadFilters(shard, record.value().getKeys().getRunsList()));
-    var _ = prefetched.read().thenAccept(record -> prefetchLayers(record.value()));
   }
 
   /** Of a shard that does not fit, only the newest layers have a large share of cells in use. */

@@ -25,6 +25,7 @@ import io.cellfleet.core.storage.segment.LogKeys;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +56,7 @@ public final class LogRecovery {
   private final LogClient logClient;
   private final Counters counters;
   private final WeightedSemaphore limiter = new WeightedSemaphore(MAX_RECOVERING_BYTES);
+  private Consumer<PendingRecovery> resultListener = _ -> {};
   private int pendingCount;
   private int unpublishedCount;
 
@@ -75,6 +77,11 @@ public final class LogRecovery {
     this.peers = peers;
     this.logClient = logClient;
     this.counters = counters;
+  }
+
+  /** {@code listener} receives each result that this node is about to publish, as its peers do. */
+  void setResultListener(Consumer<PendingRecovery> listener) {
+    resultListener = listener;
   }
 
   public boolean isRunning() {
@@ -219,13 +226,13 @@ public final class LogRecovery {
   }
 
   private CompletableFuture<Lease> publishResult(Lease.Builder recovered, String fencedEtag) {
-    scope.spawn(
-        peers.broadcastRequest(
-            PeerRequest.newBuilder()
-                .setPendingRecovery(
-                    PendingRecovery.newBuilder()
-                        .setIncarnation(recovered.getIncarnation())
-                        .setRecords(recovered.getRecoveredRecords()))));
+    PendingRecovery pending =
+        PendingRecovery.newBuilder()
+            .setIncarnation(recovered.getIncarnation())
+            .setRecords(recovered.getRecoveredRecords())
+            .build();
+    scope.spawn(peers.broadcastRequest(PeerRequest.newBuilder().setPendingRecovery(pending)));
+    resultListener.accept(pending);
     return leases
         .writeLease(recovered, fencedEtag, Priority.OWNERSHIP)
         .thenApply(result -> {

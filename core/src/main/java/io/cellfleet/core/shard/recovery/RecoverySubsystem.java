@@ -69,12 +69,14 @@ public final class RecoverySubsystem {
         new ClaimPrefetcher(
             scope,
             config,
-            ownershipRecords,
+            new ClaimPreparer(ownershipRecords, membership, storage.lease),
             layers,
             shardState.keyIndex,
             routes,
             membership,
             lifecycle::isReady);
+    cluster.observer.addSuspicionListener(prefetcher::prefetchRecords);
+    logRecovery.setResultListener(prefetcher::prefetchResult);
     claimer =
         new ShardClaimer(
             shardState.transfers,

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
+import com.google.common.collect.Sets;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.WeightedSemaphore;
 import io.cellfleet.core.cluster.membership.Membership;
@@ -32,6 +33,7 @@ import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.ownership.ShardOwner;
 import io.cellfleet.core.storage.reader.RecordReplay;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -42,7 +44,7 @@ import java.util.function.BooleanSupplier;
  * <p>Invariant: a claim adds every recovered record of the previous owner that the ownership record
  * lacks, and is conditional on the very version of the record from which that was decided. If those
  * records end in a transfer, the successor may already serve the shard, so the claim is made for
- * it.
+ * it. The same holds if a successor has prepared the claim; see {@link ClaimPreparer}.
  */
 public final class ShardClaimer {
 
@@ -61,6 +63,10 @@ public final class ShardClaimer {
   private final MoveHistory moves;
   private final StatusExchange statuses;
   private final WeightedSemaphore limiter = new WeightedSemaphore(MAX_CLAIMING_BYTES);
+
+  /** The records that this node has prepared and marked, and is claiming now. */
+  private final Set<Versioned<OwnershipRecord>> preparedRecords = Sets.newIdentityHashSet();
+
   private int claimCount;
 
   ShardClaimer(
@@ -101,8 +107,14 @@ public final class ShardClaimer {
   public CompletableFuture<Void> resolveShard(ShardId shard) {
     return prefetcher
         .takeRecord(shard)
-        .thenCompose(this::markIfOwned)
-        .thenCompose(this::actOnRecord);
+        .thenCompose(basis -> {
+          if (!basis.prepared()) {
+            return markIfOwned(basis.record()).thenCompose(this::actOnRecord);
+          }
+          preparedRecords.add(basis.record());
+          return actOnRecord(basis.record())
+              .whenComplete((_, _) -> preparedRecords.remove(basis.record()));
+        });
   }
 
   private CompletableFuture<Versioned<OwnershipRecord>> markIfOwned(
@@ -176,10 +188,12 @@ public final class ShardClaimer {
                       .map(transfer -> finishTransfer(record, transfer, missing))
                       .orElseGet(() ->
                           transfers.buildTransfer(
-                              record,
-                              new ShardOwner.Assigned(membership.getOwnIncarnation()),
-                              missing));
+                              record, new ShardOwner.Assigned(selectNewOwner(record)), missing));
                 }));
+  }
+
+  private String selectNewOwner(OwnershipRecord record) {
+    return record.getSuccessorClaims() ? record.getSuccessor() : membership.getOwnIncarnation();
   }
 
   /**
@@ -232,6 +246,22 @@ public final class ShardClaimer {
         });
   }
 
+  /** If another node writes the claim, its record would lack the files that this one has added. */
+  private boolean canServeEarly(Versioned<OwnershipRecord> record, OwnershipRecord.Builder claim) {
+    return preparedRecords.contains(record)
+        && claim.getLayersCount() == record.value().getLayersCount()
+        && claim.getKeys().getRunsCount() == record.value().getKeys().getRunsCount();
+  }
+
+  /** Answers requests while {@code claim} and its mark are being written. */
+  private CompletableFuture<CasResult<OwnershipRecord>> serveEarly(
+      Versioned<OwnershipRecord> record, OwnershipRecord claim) {
+    var pending = new Versioned<>(claim, record.etag());
+    CompletableFuture<Void> stored = shards.activatePreparedClaim(pending);
+    statuses.announceClaim(OwnershipStore.toRoute(claim));
+    return stored.thenApply(_ -> new CasResult.Applied<>(pending));
+  }
+
   private CompletableFuture<Void> claimShard(Versioned<OwnershipRecord> record, Layer recovered) {
     if (!acceptingShards.getAsBoolean()) {
       return completedFuture(null);
@@ -253,7 +283,10 @@ public final class ShardClaimer {
     return buildClaim(record.value(), recovered)
         .thenApply(
             transfer -> transfer.setFormatVersion(ownLease.getPublishedLease().getFormatVersion()))
-        .thenCompose(transfer -> writeClaim(record, transfer))
+        .thenCompose(transfer ->
+            canServeEarly(record, transfer)
+                ? serveEarly(record, transfer.build())
+                : writeClaim(record, transfer))
         .exceptionallyCompose(failure -> detectConflict(record, failure))
         .thenCompose(result -> {
           OwnershipRecord current = result.current().value();

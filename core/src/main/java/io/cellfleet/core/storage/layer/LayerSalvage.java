@@ -129,6 +129,8 @@ public record LayerSalvage(Layer layer) {
   }
 
   private static boolean lacksContent(LogRecord record) {
-    return !record.hasChange() && !record.hasTransfer() && record.getReference().getBlocksCount() == 0;
+    return !record.hasChange()
+        && !record.hasTransfer()
+        && record.getReference().getBlocksCount() == 0;
   }
 }

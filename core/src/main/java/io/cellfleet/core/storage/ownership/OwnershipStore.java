@@ -59,6 +59,7 @@ public final class OwnershipStore {
         .setOwner(owner.encode())
         .setGeneration(record.getGeneration() + 1)
         .clearSuccessor()
+        .clearSuccessorClaims()
         .clearPreparationCount()
         .clearCheckpointSequence()
         .clearInlineChanges()

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
+import com.google.common.collect.Sets;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.config.Tuning;
@@ -37,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
@@ -61,13 +63,32 @@ public final class BucketReader {
 
   private static final Duration RECOVERY_POLL_INTERVAL = Duration.ofMillis(500);
 
-  /** The records of an incarnation that its shards' ownership records may lack. */
-  public record OwnerLog(List<LogRecord> records) {
-    public static final OwnerLog EMPTY = new OwnerLog(List.of());
+  /**
+   * The records of an incarnation that its shards' ownership records may lack.
+   *
+   * @param finalOwners the incarnations whose records here are the result of their recovery
+   */
+  public record OwnerLog(List<LogRecord> records, Set<String> finalOwners) {
+    public static final OwnerLog EMPTY = new OwnerLog(List.of(), Set.of());
+
+    public static OwnerLog of(UnresolvedLog log) {
+      return new OwnerLog(
+          log.records(),
+          LeaseStore.hasFinalRecords(log.lease())
+              ? Set.of(log.lease().getIncarnation())
+              : Set.of());
+    }
+
+    /** Returns the changes that follow the inline changes of {@code leaf}. */
+    public List<LogRecord> selectLaterChanges(OwnershipRecord leaf) {
+      return RecordReplay.selectLaterChanges(leaf, records, finalOwners.contains(leaf.getOwner()));
+    }
 
     /** Adds the records of the successor of a prepared handoff. */
     public OwnerLog addRecords(OwnerLog other) {
-      return new OwnerLog(Stream.concat(records.stream(), other.records().stream()).toList());
+      return new OwnerLog(
+          Stream.concat(records.stream(), other.records().stream()).toList(),
+          Sets.union(finalOwners, other.finalOwners()));
     }
   }
 
@@ -162,8 +183,7 @@ public final class BucketReader {
    * were truncated meanwhile.
    */
   public CompletableFuture<OwnerLog> readOwnerLog(Lease owner) {
-    return readUnresolvedLogs(List.of(owner))
-        .thenApply(logs -> new OwnerLog(logs.getFirst().records()));
+    return readUnresolvedLogs(List.of(owner)).thenApply(logs -> OwnerLog.of(logs.getFirst()));
   }
 
   /** Like {@link #readOwnerLog} for each of {@code owners}, but reads a shared log only once. */
@@ -246,7 +266,7 @@ public final class BucketReader {
         record.getLayersList(),
         Stream.concat(
                 record.getInlineChangesList().stream().map(LogRecords::wrapChange),
-                RecordReplay.selectLaterChanges(record, log.records()).stream())
+                log.selectLaterChanges(record).stream())
             .filter(logged -> shard.containsHash(LogRecords.getHash(logged)))
             .toList());
   }
@@ -264,10 +284,10 @@ public final class BucketReader {
     return merged.thenCompose(changes -> scope.compute(() -> CellState.buildStates(changes)));
   }
 
-  /** Reads and discards the large changes of {@code log}. A recovery may read any of them. */
-  public CompletableFuture<Void> verifyLargeChanges(OwnerLog log) {
+  /** Reads and discards the large changes of {@code records}. A recovery may read any of them. */
+  public CompletableFuture<Void> verifyLargeChanges(List<LogRecord> records) {
     CompletableFuture<Void> verified = completedFuture(null);
-    for (List<LogRecord> batch : partitionRecords(log.records())) {
+    for (List<LogRecord> batch : partitionRecords(records)) {
       verified =
           verified.thenCompose(
               _ -> Futures.discardResult(layers.resolveReferences(batch, PRIORITY)));

@@ -81,21 +81,20 @@ public final class RecordReplay {
   /**
    * Returns the changes that follow the inline changes of {@code leaf}, each cell's in version
    * order. {@code logged} has the records of all that {@link OwnershipStore#listLogOwners} names.
+   *
+   * @param ownerFinal whether the owner's records in {@code logged} are the result of its recovery
    */
-  public static List<LogRecord> selectLaterChanges(OwnershipRecord leaf, List<LogRecord> logged) {
+  public static List<LogRecord> selectLaterChanges(
+      OwnershipRecord leaf, List<LogRecord> logged, boolean ownerFinal) {
     ShardId shard = ShardId.of(leaf);
     List<LogRecord> inShard =
         logged.stream().filter(record -> shard.containsHash(LogRecords.getHash(record))).toList();
-    return Stream.concat(
-            selectMissingChanges(leaf, inShard).stream(),
-            findTransfer(leaf, inShard).stream()
-                .flatMap(transfer ->
-                    selectMissingChanges(
-                        OwnershipStore.buildTransfer(
-                                leaf, new ShardOwner.Assigned(transfer.getSuccessor()), List.of())
-                            .build(),
-                        inShard)
-                        .stream()))
-        .toList();
+    List<LogRecord> changes = selectMissingChanges(leaf, inShard);
+    if (findTransfer(leaf, inShard).isEmpty() && !(leaf.getSuccessorClaims() && ownerFinal)) {
+      return changes;
+    }
+    OwnershipRecord next =
+        OwnershipStore.buildTransfer(leaf, new ShardOwner.None(), List.of()).build();
+    return Stream.concat(changes.stream(), selectMissingChanges(next, inShard).stream()).toList();
   }
 }

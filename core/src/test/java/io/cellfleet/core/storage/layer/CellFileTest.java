@@ -150,7 +150,9 @@ class CellFileTest {
                     ? cell.getData().equals(salvaged.get(CellId.of(cell)))
                     : lostHashes.contains(cell.getHash()));
         if (body.equals(flipped)) {
-          assertThat(cells).filteredOn(cell -> lostHashes.contains(cell.getHash())).hasSizeLessThan(60);
+          assertThat(cells)
+              .filteredOn(cell -> lostHashes.contains(cell.getHash()))
+              .hasSizeLessThan(60);
         }
       }
     }

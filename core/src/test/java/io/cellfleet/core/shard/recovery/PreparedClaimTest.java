@@ -1,0 +1,172 @@
+package io.cellfleet.core.shard.recovery;
+
+import static io.cellfleet.core.testing.TestFleet.buildCommand;
+import static io.cellfleet.core.testing.TestFleet.buildQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.layer.Layers;
+import io.cellfleet.core.storage.ownership.OwnershipStore;
+import io.cellfleet.core.storage.ownership.ShardId;
+import io.cellfleet.core.storage.reader.BucketReader;
+import io.cellfleet.core.storage.state.CellId;
+import io.cellfleet.core.testing.TestEnvironment;
+import io.cellfleet.core.testing.TestFleet;
+import io.cellfleet.core.testing.TestFleet.TestNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The owner of a cell at version 1 fails, and a successor prepares its claim. */
+class PreparedClaimTest {
+  private static final Duration FOREVER = Duration.ofHours(1);
+
+  private final TestFleet fleet = new TestFleet();
+  private final TestEnvironment environment = fleet.environment;
+  private final BucketReader reader =
+      new BucketReader(environment.scope, environment.createBucket());
+  private final TestNode owner = fleet.startNode("owner");
+  private final List<TestNode> peers = Stream.of("a", "b", "c").map(fleet::startNode).toList();
+  private String cellId = "";
+
+  @BeforeEach
+  void writeCell() {
+    fleet.runSeconds(90);
+    cellId = fleet.findCellOwnedBy("owner", owner);
+    assertThat(owner.sendRequest(buildCommand(cellId)).getReply().getVersion()).isEqualTo(1);
+  }
+
+  @AfterEach
+  void checkInvariants() {
+    assertThat(environment.invariantViolations).isEmpty();
+  }
+
+  @Test
+  void successorServesBeforeItsClaimIsStoredAndReaderFindsItsChanges() {
+    String incarnation = owner.getIncarnation();
+    crashOwnerAndWrite();
+
+    assertThat(readShard().record().getOwner()).isEqualTo(incarnation);
+    assertThat(readShard().cells().get(getCellId()).version()).isEqualTo(2);
+  }
+
+  @Test
+  void claimKeepsChangesOfBothAfterSuccessorCrashesToo() {
+    TestNode successor = crashOwnerAndWrite();
+    successor.kill();
+    // The sweeps must keep the records of both.
+    fleet.runSeconds(60);
+    peers.forEach(TestNode::kill);
+
+    assertThat(queryNewNode().getReply().getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void reportsPutBackOfUnpreparedRecord() {
+    String key = OwnershipStore.getKey(ShardId.of(readShard().record()));
+    ByteString unprepared = environment.store.objects.get(key);
+    crashOwnerAndWrite();
+    peers.forEach(TestNode::kill);
+    environment.store.objects.put(key, unprepared);
+
+    assertThat(queryNewNode().getError().getKind()).isEqualTo(ErrorKind.DATA_CORRUPT);
+  }
+
+  /**
+   * The shard moves to a node whose own write of the record is delayed until another has prepared
+   * its claim. That write's conflict shows the fenced node the prepared record and its ETag.
+   */
+  @Test
+  void fencedOwnerDoesNotReplacePreparedRecordThatItHasRead() {
+    owner.transport =
+        (address, request) ->
+            request.hasHandoffCompletion()
+                ? new CompletableFuture<>()
+                : fleet.deliverCall(address, request);
+    peers.forEach(peer -> peer.delayStoreRequests(Duration.ofSeconds(5), this::writesFinalRecord));
+    environment.scope.spawn(owner.node.drain());
+    while (findPeer(readShard().record().getOwner()).isEmpty()) {
+      environment.loop.runFor(Duration.ofMillis(50));
+    }
+    TestNode zombie = findPeer(readShard().record().getOwner()).orElseThrow();
+    String incarnation = zombie.getIncarnation();
+    fleet.runSeconds(1);
+    owner.kill();
+    isolateWithoutNotice(zombie);
+    fleet.runSeconds(3);
+    assertThat(readShard().record().getSuccessorClaims()).isTrue();
+    assertThat(readShard().record().getOwner()).isEqualTo(incarnation);
+
+    environment.scope.spawn(zombie.node.drain());
+    fleet.runSeconds(40);
+
+    assertThat(readShard().record().getSuccessorClaims()).isTrue();
+  }
+
+  /** {@code zombie} reaches no peer, and all of its requests for its lease and its logs hang. */
+  private void isolateWithoutNotice(TestNode zombie) {
+    var address = zombie.node.getPeerAddress().orElseThrow();
+    zombie.transport = (_, _) -> new CompletableFuture<>();
+    zombie.delayStoreRequests(
+        FOREVER, request -> !String.valueOf(request).matches("(?s).*key=(versions/)?shards/.*"));
+    for (TestNode peer : peers) {
+      if (!peer.equals(zombie)) {
+        peer.delayStoreRequests(FOREVER, this::writesFinalRecord);
+        peer.transport =
+            (target, request) ->
+                target.equals(address)
+                    ? new CompletableFuture<>()
+                    : fleet.deliverCall(target, request);
+      }
+    }
+  }
+
+  /** Returns the successor, which has written version 2, and whose claim is never stored. */
+  private TestNode crashOwnerAndWrite() {
+    peers.forEach(peer -> peer.delayStoreRequests(FOREVER, this::writesFinalRecord));
+    owner.kill();
+    CellResponse response =
+        peers
+            .getFirst()
+            .sendRequest(buildCommand(cellId).setArgument(ByteString.copyFromUtf8("2")));
+    assertThat(response.getReply().getVersion()).isEqualTo(2);
+    return findPeer(readShard().record().getSuccessor()).orElseThrow();
+  }
+
+  private Optional<TestNode> findPeer(String incarnation) {
+    return peers.stream().filter(peer -> peer.getIncarnation().equals(incarnation)).findFirst();
+  }
+
+  private boolean writesFinalRecord(StoreRequest request) {
+    return request instanceof StoreRequest.Replace write
+        && OwnershipStore.isRecordKey(write.key())
+        && Frames.decode(write.key(), write.body(), OwnershipRecord.parser())
+            .getSuccessor()
+            .isEmpty();
+  }
+
+  private CellResponse queryNewNode() {
+    TestNode node = fleet.startNode("new");
+    fleet.runSeconds(15);
+    return node.sendRequest(buildQuery(cellId));
+  }
+
+  private CellId getCellId() {
+    return new CellId(CellId.computeHash("type", cellId), "type", cellId);
+  }
+
+  private BucketReader.StoredShard readShard() {
+    return environment.loop.awaitResult(
+        reader.readShard(ShardId.ROOT, Layers.toRange(getCellId().hash())));
+  }
+}
