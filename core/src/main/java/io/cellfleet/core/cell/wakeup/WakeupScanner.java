@@ -169,7 +169,7 @@ public final class WakeupScanner {
     WakeupIndex index = shard.getCache().getWakeups();
     long limitDateSeconds = clock.getEarliestSeconds() + LOOKAHEAD_SECONDS;
     index.requireScansUntil(limitDateSeconds);
-    for (Layer listed : copyShuffled(shard.getLayers())) {
+    for (Layer listed : copyShuffled(shard.getRuns().getLayersWithWakeups())) {
       if (listDueBlocks(listed, index, limitDateSeconds).isEmpty()) {
         continue;
       }

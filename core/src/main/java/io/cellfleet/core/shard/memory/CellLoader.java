@@ -7,13 +7,13 @@ import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.time.ExpiryHorizon;
+import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.ResidentCell;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.layer.LayerStore;
-import io.cellfleet.core.storage.layer.Layers;
 import io.cellfleet.core.storage.layer.ShardContent;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellId;
@@ -98,14 +98,14 @@ public final class CellLoader {
         return load.getValue();
       }
     }
-    if (!layers.mayContain(shard.getLayers(), hash)) {
+    if (!layers.mayContain(shard.getRuns().selectLayers(hash), hash)) {
       return pages.loadFirstPage(shard, id);
     }
     warmer.countMiss(shard);
     ShardId range = chooseRange(shard, hash);
     boolean hasMemoryForCell =
         range.isSplittable()
-            || (memory.getSpareBytes() > countBytes(shard, range) && fitsAllCells());
+            || (fitsAllCells() && memory.getSpareBytes() > countBytes(shard, range));
     return hasMemoryForCell || !PageLoader.isStoredInPages(shard, hash)
         ? startLoad(shard, range, Priority.RESTORE, _ -> {})
         : pages.loadFirstPage(shard, id);
@@ -140,8 +140,8 @@ public final class CellLoader {
         && shard.getCache().getLoads().isEmpty()
         && !shard.isDamaged()
         && (!shard.isBusy() || shards.findPendingMark(shard.getId().getStartHash()).isPresent())
-        && memory.getSpareBytes() > countBytes(shard, shard.getId())
-        && fitsAllCells();
+        && fitsAllCells()
+        && memory.getSpareBytes() > countBytes(shard, shard.getId());
   }
 
   /**
@@ -150,7 +150,7 @@ public final class CellLoader {
    */
   private boolean fitsAllCells() {
     double fleetBytes =
-        shards.sumOverShards(shard -> Layers.sumBytes(shard.getLayers())) / shards.getShare();
+        shards.sumOverShards(shard -> shard.getRuns().getTotalBytes()) / shards.getShare();
     return fleetBytes / nodeCount.getAsInt() <= SPACE_AMPLIFICATION * memory.getLimitBytes();
   }
 
@@ -232,9 +232,9 @@ public final class CellLoader {
   }
 
   private long countBytes(Shard shard, ShardId range) {
-    return range.isSplittable() || layers.mayContain(shard.getLayers(), range.getStartHash())
-        ? LayerStore.countBytes(
-            Lists.transform(shard.getLayers(), layers::findOpened), range.getHashRange())
+    List<Layer> selected = shard.getRuns().selectLayers(range.getHashRange());
+    return range.isSplittable() || layers.mayContain(selected, range.getStartHash())
+        ? LayerStore.countBytes(Lists.transform(selected, layers::findOpened), range.getHashRange())
         : 0;
   }
 

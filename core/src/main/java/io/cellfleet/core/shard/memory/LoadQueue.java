@@ -118,7 +118,9 @@ final class LoadQueue {
   private CompletableFuture<Void> runReader(
       Shard shard, ShardId range, Function<ShardContent, CompletableFuture<Void>> reader) {
     var content =
-        new ShardContent(shard.getLayers(), shard.listUncheckpointedChanges(Long.MAX_VALUE));
+        new ShardContent(
+            shard.getRuns().selectLayers(range.getHashRange()),
+            shard.listUncheckpointedChanges(Long.MAX_VALUE));
     return CorruptObjectException.handleWith(
         reader.apply(content),
         corruption -> {

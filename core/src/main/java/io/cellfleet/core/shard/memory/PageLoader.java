@@ -8,7 +8,6 @@ import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.time.ExpiryHorizon;
 import io.cellfleet.core.proto.CellChange;
-import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.ResidentCell;
 import io.cellfleet.core.shard.ownership.Shard;
@@ -21,7 +20,6 @@ import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellPages;
 import io.cellfleet.core.storage.state.LoadedPage;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -70,7 +68,7 @@ public final class PageLoader {
   /** Returns whether a page of a cell with {@code hash} can be read without the rest of it. */
   static boolean isStoredInPages(Shard shard, long hash) {
     return shard.usesFormat2()
-        && shard.getLayers().stream()
+        && shard.getRuns().selectLayers(hash).stream()
             .allMatch(layer ->
                 Layers.isCellFile(layer)
                     || LayerStore.countBytes(layer, Layers.toRange(hash)) <= MAX_UNPAGED_BYTES);
@@ -102,7 +100,7 @@ public final class PageLoader {
         shard,
         ShardId.ofHash(id.hash()),
         () ->
-            countBytes(shard.getLayers(), id.hash(), Optional.empty())
+            countBytes(shard, id.hash(), Optional.empty())
                 .thenCompose(bytes ->
                     addCell(
                         shard,
@@ -136,7 +134,7 @@ public final class PageLoader {
       Optional<ByteString> key,
       Optional<ResidentCell> resident,
       Consumer<LoadedPage> consumer) {
-    return countBytes(shard.getLayers(), id.hash(), key)
+    return countBytes(shard, id.hash(), key)
         .thenCompose(bytes ->
             queue.readContent(
                 shard,
@@ -191,10 +189,9 @@ public final class PageLoader {
   }
 
   /** Only an index shows the size of a page, which may be one value of many megabytes. */
-  private CompletableFuture<Long> countBytes(
-      List<Layer> sources, long hash, Optional<ByteString> key) {
+  private CompletableFuture<Long> countBytes(Shard shard, long hash, Optional<ByteString> key) {
     return Futures.mapAll(
-            sources.stream().filter(layer -> Layers.getHashes(layer).contains(hash)).toList(),
+            shard.getRuns().selectLayers(hash),
             layer ->
                 // The read reports the damage.
                 CorruptObjectException.recoverWith(

@@ -7,7 +7,6 @@ import io.cellfleet.core.base.time.ExpiryHorizon;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.ResidentCell;
 import io.cellfleet.core.shard.ownership.Shard;
-import io.cellfleet.core.storage.layer.Layers;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.IdempotencyRecords;
@@ -122,7 +121,7 @@ final class ShardWarmer {
   }
 
   private static boolean savesLoads(Shard shard, Progress progress) {
-    return Layers.sumBytes(shard.getLayers()) <= progress.missCount * BYTES_PER_MISS;
+    return shard.getRuns().getTotalBytes() <= progress.missCount * BYTES_PER_MISS;
   }
 
   private CompletableFuture<Void> loadNextRange(Shard shard, Progress progress) {

@@ -10,6 +10,7 @@ import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.keyfile.UnindexedKeys;
+import io.cellfleet.core.storage.layer.LayerRuns;
 import io.cellfleet.core.storage.layer.Layers;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellChanges;
@@ -38,6 +39,7 @@ public final class Shard {
   private final CellCache cache;
   private final LoggedChanges loggedChanges = new LoggedChanges();
   private Versioned<OwnershipRecord> record;
+  private LayerRuns runs;
   private long inlineBytes;
   private UnindexedKeys unindexedKeys;
   private final RequestRate requestRate = new RequestRate();
@@ -51,6 +53,7 @@ public final class Shard {
   Shard(Versioned<OwnershipRecord> record, CellCache cache) {
     this.id = ShardId.of(record.value());
     this.record = record;
+    this.runs = new LayerRuns(record.value().getLayersList());
     this.cache = cache;
     this.unindexedKeys = new UnindexedKeys(record.value(), List.of());
     recountInlineBytes();
@@ -80,6 +83,10 @@ public final class Shard {
 
   public List<Layer> getLayers() {
     return record.value().getLayersList();
+  }
+
+  public LayerRuns getRuns() {
+    return runs;
   }
 
   public CellCache getCache() {
@@ -131,6 +138,7 @@ public final class Shard {
   /** Adopts the record that a checkpoint has published. */
   public void adoptCheckpoint(Versioned<OwnershipRecord> checkpointed) {
     record = checkpointed;
+    runs = new LayerRuns(getLayers());
     loggedChanges.removeChangesUpTo(checkpointed.value().getCheckpointSequence());
     // A worker may still search the previous instance, together with the previous key files.
     unindexedKeys = new UnindexedKeys(record.value(), loggedChanges.getChangesUpTo(Long.MAX_VALUE));

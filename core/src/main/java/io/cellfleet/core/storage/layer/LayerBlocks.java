@@ -9,17 +9,26 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** Selects, by their handles, the blocks of a layer that a read must fetch. */
 final class LayerBlocks {
   private LayerBlocks() {}
 
   static List<BlockHandle> selectBlocks(Layer layer, Range<Long> hashes) {
-    List<BlockHandle> blocks = layer.getBlocksList();
-    return blocks.subList(
-        countLeadingBlocks(blocks, block -> block.getLastHash() < hashes.lowerEndpoint()),
-        countLeadingBlocks(blocks, block -> block.getFirstHash() < hashes.upperEndpoint()));
+    return selectOverlapping(
+        layer.getBlocksList(), hashes, BlockHandle::getFirstHash, BlockHandle::getLastHash);
+  }
+
+  /** Returns those of {@code sorted}, which is in hash order, that overlap {@code hashes}. */
+  static <T> List<T> selectOverlapping(
+      List<T> sorted,
+      Range<Long> hashes,
+      ToLongFunction<T> getFirstHash,
+      ToLongFunction<T> getLastHash) {
+    return sorted.subList(
+        countBelow(sorted, getLastHash, hashes.lowerEndpoint()),
+        countBelow(sorted, getFirstHash, hashes.upperEndpoint()));
   }
 
   /** Like {@link #selectBlocks}, and applies the filters if {@code hashes} is a single hash. */
@@ -59,13 +68,10 @@ final class LayerBlocks {
     return hashes.upperEndpoint() - hashes.lowerEndpoint();
   }
 
-  /**
-   * Binary search for the length of the prefix of {@code blocks} that satisfies {@code condition}.
-   */
-  private static int countLeadingBlocks(
-      List<BlockHandle> blocks, Predicate<BlockHandle> condition) {
+  /** Binary search for the number of elements of {@code sorted} with a hash below {@code bound}. */
+  private static <T> int countBelow(List<T> sorted, ToLongFunction<T> getHash, long bound) {
     return -1
         - Collections.binarySearch(
-            Lists.transform(blocks, block -> condition.test(block) ? -1 : 1), 0);
+            Lists.transform(sorted, element -> getHash.applyAsLong(element) < bound ? -1 : 1), 0);
   }
 }
