@@ -45,6 +45,12 @@ final class CheckpointScheduler {
 
   private static final int MAX_INTERVAL_FACTOR = 10;
 
+  /**
+   * With a lengthened interval, a shard may collect this multiple of {@link Tuning#checkpointBytes}.
+   * At full load, that limit would otherwise shorten the interval again.
+   */
+  private static final int LENGTHENED_BYTES_FACTOR = 2;
+
   /** A shard splits if it gets this many requests per second for ten seconds. */
   private static final long HOT_REQUEST_RATE = 5_000;
 
@@ -129,11 +135,15 @@ final class CheckpointScheduler {
     knownShards.removeIf(shard -> !shards.contains(shard));
     List<Shard> idleShards = new ArrayList<>(shards.listShards());
     idleShards.removeIf(Shard::isBusy);
-    startDirtyPeriods(idleShards);
+    Duration interval = membership.scaleInterval(tuning.checkpointInterval());
+    Duration intervalByShards = computeIntervalByShards();
+    boolean isLengthened =
+        Comparators.max(interval, intervalByShards).compareTo(tuning.checkpointInterval()) > 0;
+    long maxBytes = tuning.checkpointBytes() * (isLengthened ? LENGTHENED_BYTES_FACTOR : 1);
+    startDirtyPeriods(idleShards, interval, isLengthened);
     long backlogBytes = idleShards.stream().mapToLong(Shard::getUncheckpointedBytes).sum();
     idleShards.sort(chooseOrder(backlogBytes));
     long minDepth = computeMinDepth();
-    Duration intervalByShards = computeIntervalByShards();
     for (Shard shard : idleShards) {
       if (runningCount >= MAX_CONCURRENT_OPERATIONS) {
         return;
@@ -143,7 +153,7 @@ final class CheckpointScheduler {
           && ((shard.getId().getDepth() < minDepth && isSplitAllowed()) || isOverloaded(shard))) {
         splitNanos = scope.readNanos();
         startOperation(shard, splitter::splitShard);
-      } else if (backlogBytes > backlogTargetBytes || isCheckpointDue(shard, intervalByShards)) {
+      } else if (backlogBytes > backlogTargetBytes || isCheckpointDue(shard, intervalByShards, maxBytes)) {
         backlogBytes -= shard.getUncheckpointedBytes();
         startOperation(shard, checkpointer::checkpointShard);
       }
@@ -178,29 +188,20 @@ final class CheckpointScheduler {
             .thenComparingLong(Shard::getFirstUncheckpointedSequence);
   }
 
-  private void startDirtyPeriods(List<Shard> idleShards) {
-    Duration interval = membership.scaleInterval(tuning.checkpointInterval());
+  /**
+   * After a restart of the fleet, all shards change at once. If the interval had to be lengthened
+   * for their number, their first checkpoints are spread over it, or they would exceed the store's limit.
+   */
+  private void startDirtyPeriods(List<Shard> idleShards, Duration interval, boolean isLengthened) {
     for (Shard shard : idleShards) {
       if (shard.getUncheckpointedBytes() == 0 && !checkpointer.isMaintenanceDue(shard)) {
         dirtyPeriods.remove(shard);
       } else if (!dirtyPeriods.containsKey(shard)) {
-        double fraction = knownShards.add(shard) ? drawFirstFraction(interval) : 1;
+        double fraction = knownShards.add(shard) && isLengthened ? scope.getRandom().nextDouble() : 1;
         dirtyPeriods.put(
             shard, new DirtyPeriod(scope.readNanos(), scope.addJitter(interval), fraction));
       }
     }
-  }
-
-  /**
-   * After a restart of the fleet, all shards change at once. If the interval had to be lengthened
-   * for their number, their checkpoints would exceed the store's limit unless they are spread over
-   * it.
-   */
-  private double drawFirstFraction(Duration interval) {
-    boolean isLengthened =
-        Comparators.max(interval, computeIntervalByShards()).compareTo(tuning.checkpointInterval())
-            > 0;
-    return isLengthened ? scope.getRandom().nextDouble() : 1;
   }
 
   private boolean hasElapsed(DirtyPeriod period, Duration interval) {
@@ -219,12 +220,12 @@ final class CheckpointScheduler {
         tuning.checkpointInterval().multipliedBy(MAX_INTERVAL_FACTOR));
   }
 
-  private boolean isCheckpointDue(Shard shard, Duration intervalByShards) {
+  private boolean isCheckpointDue(Shard shard, Duration intervalByShards, long maxBytes) {
     DirtyPeriod period = dirtyPeriods.get(shard);
     if (period == null) {
       return false;
     }
-    return shard.getUncheckpointedBytes() >= tuning.checkpointBytes()
+    return shard.getUncheckpointedBytes() >= maxBytes
         || checkpointer.isMaintenanceUrgent(shard)
         || commitLog.countBytesFrom(shard.getFirstUncheckpointedSequence()) >= logTargetBytes
         || (hasElapsed(period, period.length())

@@ -3,6 +3,7 @@ package io.cellfleet.core.cluster.membership;
 import static io.cellfleet.core.testing.TestFleet.buildCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.testing.InMemoryStore;
 import io.cellfleet.core.testing.TestEnvironment;
@@ -60,9 +61,35 @@ class SynchronizedBucketTest {
     checkFleetsStaySeparate(Duration.ZERO, Duration.ZERO);
   }
 
+  /** Each side then has a directory, which knows the leases of both. */
+  @Test
+  void noDirectoryVouchesForNodesOnTheOtherBucket() {
+    Tuning defaults = Tuning.DEFAULT;
+    environment.tuning =
+        new Tuning(
+            /* shardsPerNode= */ 4,
+            defaults.maxShardCells(),
+            defaults.maxShardBytes(),
+            defaults.maxCellBytes(),
+            defaults.blockBytes(),
+            defaults.largeRecordBytes(),
+            defaults.checkpointBytes(),
+            defaults.checkpointInterval(),
+            defaults.sharedLogBytesPerSecond(),
+            defaults.hotShardRequestRate(),
+            /* maxSmallFleetSize= */ 1,
+            defaults.messageLimits());
+    checkFleetsStaySeparate(Duration.ofMillis(500), Duration.ZERO, /* nodeCount= */ 3, /* copyNodeCount= */ 3);
+  }
+
   private void checkFleetsStaySeparate(Duration copyDelay, Duration requestDelay) {
-    TestNode original = fleet.startNode("original");
-    fleet.startNode("peer");
+    checkFleetsStaySeparate(copyDelay, requestDelay, /* nodeCount= */ 2, /* copyNodeCount= */ 1);
+  }
+
+  private void checkFleetsStaySeparate(
+      Duration copyDelay, Duration requestDelay, int nodeCount, int copyNodeCount) {
+    List<String> nodeIds = IntStream.range(0, nodeCount).mapToObj(index -> "node" + index).toList();
+    TestNode original = nodeIds.stream().map(fleet::startNode).toList().getFirst();
     fleet.runSeconds(30);
     var copy = new InMemoryStore(environment.loop, environment.random);
     copy.objects.putAll(environment.store.objects);
@@ -83,7 +110,8 @@ class SynchronizedBucketTest {
         });
     copyProbes(copy, environment.store, copyDelay);
     copyProbes(environment.store, copy, copyDelay);
-    TestNode staging = fleet.createNode("staging", 1L << 30);
+    for (int copyIndex = 0; copyIndex < copyNodeCount; copyIndex++) {
+    TestNode staging = fleet.createNode("staging" + copyIndex, 1L << 30);
     staging.store =
         (request, pool, timeout) ->
             environment
@@ -91,6 +119,7 @@ class SynchronizedBucketTest {
                 .sleep(requestDelay)
                 .thenCompose(_ -> copy.send(request, pool, timeout));
     staging.start();
+    }
 
     fleet.runSeconds(60);
 
@@ -98,7 +127,7 @@ class SynchronizedBucketTest {
             IntStream.range(0, 100)
                 .mapToObj(index ->
                     original.sendRequest(buildCommand("cell" + index)).getReply().getOwnerNodeId()))
-        .containsOnly("original", "peer");
+        .hasSameElementsAs(nodeIds);
   }
 
   @Test
