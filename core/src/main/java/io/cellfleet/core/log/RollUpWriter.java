@@ -45,6 +45,14 @@ public final class RollUpWriter {
    */
   private static final Duration RENEWAL_LEAD = Duration.ofMillis(400);
 
+  /**
+   * With more peers than this, only every second renewal of an extended lease has a roll-up. The
+   * logs of such a fleet have fewer segments per second, so a recovery reads no more of them.
+   */
+  private static final int MAX_PEERS_FOR_EACH_RENEWAL = 700;
+
+  private static final Duration ALTERNATE_RENEWAL_INTERVAL = Duration.ofSeconds(6);
+
   private static final Duration EARLY_CHECK_INTERVAL = Duration.ofMillis(100);
 
   private final TaskScope scope;
@@ -96,9 +104,13 @@ public final class RollUpWriter {
   }
 
   private Duration computeInterval() {
-    return lease.isExtended()
-        ? INTERVAL
-        : Comparators.min(bucket.stretchInterval(membership.scaleInterval(INTERVAL)), MAX_INTERVAL);
+    if (lease.isExtended()) {
+      return membership.getMembers().size() > MAX_PEERS_FOR_EACH_RENEWAL
+          ? ALTERNATE_RENEWAL_INTERVAL
+          : INTERVAL;
+    }
+    return Comparators.min(
+        bucket.stretchInterval(membership.scaleInterval(INTERVAL)), MAX_INTERVAL);
   }
 
   private CompletableFuture<Void> startPeriodicRollUp() {

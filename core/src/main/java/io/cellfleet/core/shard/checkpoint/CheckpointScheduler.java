@@ -46,8 +46,8 @@ final class CheckpointScheduler {
   private static final int MAX_INTERVAL_FACTOR = 10;
 
   /**
-   * With a lengthened interval, a shard may collect this multiple of {@link Tuning#checkpointBytes}.
-   * At full load, that limit would otherwise shorten the interval again.
+   * With a lengthened interval, a shard may collect this multiple of {@link
+   * Tuning#checkpointBytes}. At full load, that limit would otherwise shorten the interval again.
    */
   private static final int LENGTHENED_BYTES_FACTOR = 2;
 
@@ -153,7 +153,8 @@ final class CheckpointScheduler {
           && ((shard.getId().getDepth() < minDepth && isSplitAllowed()) || isOverloaded(shard))) {
         splitNanos = scope.readNanos();
         startOperation(shard, splitter::splitShard);
-      } else if (backlogBytes > backlogTargetBytes || isCheckpointDue(shard, intervalByShards, maxBytes)) {
+      } else if (backlogBytes > backlogTargetBytes
+          || isCheckpointDue(shard, intervalByShards, maxBytes)) {
         backlogBytes -= shard.getUncheckpointedBytes();
         startOperation(shard, checkpointer::checkpointShard);
       }
@@ -190,14 +191,16 @@ final class CheckpointScheduler {
 
   /**
    * After a restart of the fleet, all shards change at once. If the interval had to be lengthened
-   * for their number, their first checkpoints are spread over it, or they would exceed the store's limit.
+   * for their number, their first checkpoints are spread over it, or they would exceed the store's
+   * limit.
    */
   private void startDirtyPeriods(List<Shard> idleShards, Duration interval, boolean isLengthened) {
     for (Shard shard : idleShards) {
       if (shard.getUncheckpointedBytes() == 0 && !checkpointer.isMaintenanceDue(shard)) {
         dirtyPeriods.remove(shard);
       } else if (!dirtyPeriods.containsKey(shard)) {
-        double fraction = knownShards.add(shard) && isLengthened ? scope.getRandom().nextDouble() : 1;
+        double fraction =
+            knownShards.add(shard) && isLengthened ? scope.getRandom().nextDouble() : 1;
         dirtyPeriods.put(
             shard, new DirtyPeriod(scope.readNanos(), scope.addJitter(interval), fraction));
       }

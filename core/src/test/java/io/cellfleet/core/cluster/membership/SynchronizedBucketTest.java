@@ -79,7 +79,8 @@ class SynchronizedBucketTest {
             defaults.hotShardRequestRate(),
             /* maxSmallFleetSize= */ 1,
             defaults.messageLimits());
-    checkFleetsStaySeparate(Duration.ofMillis(500), Duration.ZERO, /* nodeCount= */ 3, /* copyNodeCount= */ 3);
+    checkFleetsStaySeparate(
+        Duration.ofMillis(500), Duration.ZERO, /* nodeCount= */ 3, /* copyNodeCount= */ 3);
   }
 
   private void checkFleetsStaySeparate(Duration copyDelay, Duration requestDelay) {
@@ -111,14 +112,14 @@ class SynchronizedBucketTest {
     copyProbes(copy, environment.store, copyDelay);
     copyProbes(environment.store, copy, copyDelay);
     for (int copyIndex = 0; copyIndex < copyNodeCount; copyIndex++) {
-    TestNode staging = fleet.createNode("staging" + copyIndex, 1L << 30);
-    staging.store =
-        (request, pool, timeout) ->
-            environment
-                .scope
-                .sleep(requestDelay)
-                .thenCompose(_ -> copy.send(request, pool, timeout));
-    staging.start();
+      TestNode staging = fleet.createNode("staging" + copyIndex, 1L << 30);
+      staging.store =
+          (request, pool, timeout) ->
+              environment
+                  .scope
+                  .sleep(requestDelay)
+                  .thenCompose(_ -> copy.send(request, pool, timeout));
+      staging.start();
     }
 
     fleet.runSeconds(60);
