@@ -192,9 +192,12 @@ final class Call {
   }
 
   private void hedgeRequest() {
+    // An endpoint that answers on all of its connections has not failed, and a hedge adds load.
+    boolean waitsForBusyEndpoint = false;
     for (PendingAttempt pending : pendingAttempts) {
       if (pending.endpoint() != null) {
         selector.recordSlowAttempt(pending.endpoint(), pending.startNanos());
+        waitsForBusyEndpoint |= pools.isBusy(pending.endpoint(), options.hedgeDelay());
       }
     }
     boolean isHedgingEnabled = options.hedgeDelay().compareTo(options.attemptTimeout()) < 0;
@@ -202,6 +205,7 @@ final class Call {
       return;
     }
     if (pendingAttempts.size() < MAX_CONCURRENT_ATTEMPTS
+        && !waitsForBusyEndpoint
         && selector.permitsHedging()
         && hedgeBudget.tryAcquireHedge(request.body.length)) {
       startAttempt();

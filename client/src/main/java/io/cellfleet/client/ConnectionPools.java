@@ -20,6 +20,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -47,6 +48,7 @@ final class ConnectionPools {
   final EventLoop eventLoop;
   private final ClientOptions options;
   private final Map<InetSocketAddress, FixedChannelPool> pools = new HashMap<>();
+  private final Map<InetSocketAddress, Long> saturatedResponseNanos = new HashMap<>();
   private final Set<InetSocketAddress> recentEndpoints = new HashSet<>();
 
   ConnectionPools(EventLoop eventLoop, ClientOptions options) {
@@ -61,6 +63,7 @@ final class ConnectionPools {
   /** Each deploy can give every node a new address. Idle connections close by themselves. */
   private void removeUnusedPools() {
     pools.keySet().retainAll(recentEndpoints);
+    saturatedResponseNanos.keySet().retainAll(recentEndpoints);
     recentEndpoints.clear();
   }
 
@@ -82,6 +85,9 @@ final class ConnectionPools {
               transmission,
               channel,
               attempt -> {
+                if (attempt.outcome() instanceof Outcome.Response && isSaturated(endpoint)) {
+                  saturatedResponseNanos.put(endpoint, attempt.endNanos());
+                }
                 pool.release(channel);
                 callback.accept(attempt);
               })
@@ -93,6 +99,12 @@ final class ConnectionPools {
   boolean isSaturated(InetSocketAddress endpoint) {
     FixedChannelPool pool = pools.get(endpoint);
     return pool != null && pool.acquiredChannelCount() >= getPoolSize();
+  }
+
+  /** Returns whether {@code endpoint} has answered within {@code period} while it was saturated. */
+  boolean isBusy(InetSocketAddress endpoint, Duration period) {
+    Long responseNanos = saturatedResponseNanos.get(endpoint);
+    return responseNanos != null && System.nanoTime() - responseNanos < period.toNanos();
   }
 
   private int getPoolSize() {

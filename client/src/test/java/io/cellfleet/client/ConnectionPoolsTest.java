@@ -73,6 +73,30 @@ class ConnectionPoolsTest {
   }
 
   @Test
+  void endpointIsBusyOnlyAfterAnswerWithAllConnectionsInUse() throws Exception {
+    try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      server.setSoTimeout((int) TIMEOUT.toMillis());
+      var endpoint = (InetSocketAddress) server.getLocalSocketAddress();
+      List<Boolean> busyFlags = new ArrayList<>();
+      for (int connectionCount : List.of(2, 1)) {
+        var options = new ClientOptions("", 1, connectionCount, TIMEOUT, TIMEOUT);
+        var smallPools = new ConnectionPools(pools.eventLoop, options);
+        var isBusy = new CompletableFuture<Boolean>();
+        pools.eventLoop.execute(() ->
+            smallPools.sendAttempt(
+                createTransmission(endpoint, CellRequest.PING),
+                _ -> isBusy.complete(smallPools.isBusy(endpoint, Duration.ofHours(1)))));
+        sockets.add(server.accept());
+        assertThat(sockets.getLast().getInputStream().read()).isEqualTo('G');
+        sockets.getLast().getOutputStream().write(RESPONSE);
+        busyFlags.add(isBusy.get());
+      }
+
+      assertThat(busyFlags).containsExactly(false, true);
+    }
+  }
+
+  @Test
   void readsRefusalThatPrecedesResetAlthoughWriteFails() throws IOException {
     try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
       server.setSoTimeout((int) TIMEOUT.toMillis());

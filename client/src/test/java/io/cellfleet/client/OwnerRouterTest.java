@@ -186,6 +186,38 @@ class OwnerRouterTest {
     }
   }
 
+  @Test
+  void staysWithOwnerOnlyIfAttemptFoundNoFreeConnection() {
+    setOwner("a", nodeA);
+    InetSocketAddress owner = BaseUrl.parse(nodeA.getUrl()).address();
+    var options = new ClientOptions("", 1, 1, Duration.ofMinutes(1), Duration.ofMinutes(1));
+    var seeds = List.of(BaseUrl.parse(seed.getUrl()).address());
+    var refusal = new Outcome.Response(429, -1, -1, "", false, false, false, false, "", "{}");
+
+    try (var router = new OwnerRouter(options, seeds, /* discoversNodes= */ true)) {
+      // An owner that has been silent for two seconds is avoided until its next probe.
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> selectTwice(router, refusal).getFirst().equals(owner));
+      assertThat(selectTwice(router, refusal).getLast()).isNotEqualTo(owner);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> {
+            var _ = selectTwice(router, refusal);
+            return selectTwice(router, ConnectionPools.NO_FREE_CONNECTION)
+                .equals(List.of(owner, owner));
+          });
+    }
+  }
+
+  /** Returns the endpoints of an attempt that ends with {@code outcome}, and of its retry. */
+  private static List<InetSocketAddress> selectTwice(OwnerRouter router, Outcome outcome) {
+    EndpointSelector selector = router.createSelector("cart", "a");
+    InetSocketAddress first = selector.selectEndpoint(0);
+    selector.recordAttempt(Attempt.createUnsent(first, outcome));
+    return List.of(first, selector.selectEndpoint(1));
+  }
+
   private void setOwner(String nodeId, FakeNode owner) {
     Stream.of(seed, nodeA, nodeB)
         .forEach(node -> {
