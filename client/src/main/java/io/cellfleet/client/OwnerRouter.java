@@ -112,7 +112,8 @@ public final class OwnerRouter implements AutoCloseable {
       Endpoint endpoint = getBusyEndpoint(attempt.endpoint());
       busyEndpoints.remove(endpoint);
       // Through another node, the retry would only reach the same busy owner at twice the cost.
-      lastCompleted = attempt.outcome().equals(ConnectionPools.NO_FREE_CONNECTION) ? null : endpoint;
+      lastCompleted =
+          attempt.outcome().equals(ConnectionPools.NO_FREE_CONNECTION) ? null : endpoint;
       directory.recordOutcome(endpoint, attempt.outcome());
       if (attempt.outcome().isRetryable() || hasUnexpectedOwner(attempt.outcome())) {
         directory.refreshIfOlderThan(FleetDirectory.MIN_REFRESH_INTERVAL);
