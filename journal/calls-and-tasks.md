@@ -65,6 +65,9 @@ These held on real processes: a call to the caller itself; deleting the caller, 
 an unpaired surrogate, which fail with the cause; a rejection of 100,000 characters; and a stack overflow in a task or a callee. So did a deleted
 cell's task through a backup, a copy and a restore in place; 410 for a reply that a restore discards; and, beside 60a4fa4, messages in both directions and the refusal of a discard.
 
+Two runs of `bench` through a deploy, a kill, a pause and a restart placed 2,441 and 9,049 orders without a violation. In the second, at 100 a second, the steady p50 was
+168 ms, and 228 ms with a payment.
+
 `WakeupBacklogTest` allows 1,280 running handlers instead of 512. Both numbers are exactly the scheduler's two limits, of which one rose from 256 to 1,024 for the alarm rate.
 
 ## Limits that remain

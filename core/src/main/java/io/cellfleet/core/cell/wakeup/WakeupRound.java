@@ -1,6 +1,5 @@
 package io.cellfleet.core.cell.wakeup;
 
-import com.google.common.collect.Range;
 import com.google.common.collect.Sets;
 import io.cellfleet.core.cell.execution.CellErrors;
 import io.cellfleet.core.proto.Alarm;
@@ -154,8 +153,8 @@ final class WakeupRound {
     return ownershipProof
         .filter(proof -> proof.generation() == generation)
         .map(OwnershipProof::deadlineSeconds)
-        .filter(
-            Range.closed(newDeadlineSeconds - MAX_PROOF_AGE_SECONDS, newDeadlineSeconds)::contains);
+        .filter(deadline -> deadline >= newDeadlineSeconds - MAX_PROOF_AGE_SECONDS)
+        .filter(deadline -> deadline <= newDeadlineSeconds);
   }
 
   boolean isTruncated() {
