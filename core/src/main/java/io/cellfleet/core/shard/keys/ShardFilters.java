@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Loads and holds the filters of one shard's key files. The node's event loop owns each instance.
  */
 final class ShardFilters {
-  /** Leaves a third of the requests of {@link Priority#RESTORE} to cells and to other shards. */
+  /** Leaves most of the link to the store to commits and to loads of cells. */
   private static final long MAX_READ_BYTES = 12 << 20;
 
   /** The commands for a shard with a damaged file share one failed load for this long. */

@@ -20,7 +20,8 @@ public enum Priority {
   RECOVERY(true, 192),
   /** The leases of peers that are not yet known. */
   DISCOVERY(true, 128),
-  RESTORE(true, 32),
+  /** Loads of cells and of key filters. After a crash, each cell in use needs about three GETs. */
+  RESTORE(true, 128),
   /** The GETs of a log's read barriers, which its segments also confirm. */
   BARRIER(true, 128),
   CHECKPOINT(true, 16),
