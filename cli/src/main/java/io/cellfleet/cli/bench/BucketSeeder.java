@@ -53,7 +53,7 @@ import java.util.stream.Stream;
  */
 final class BucketSeeder {
   private static final Priority PRIORITY = Priority.RECOVERY;
-  private static final int MAX_CONCURRENT_SHARDS = 12;
+  private static final int MAX_CONCURRENT_SHARDS = 8;
   private static final int BATCH_CELL_COUNT = 1_000;
 
   private record HashedCart(long hash, DormantCart cart) {}
@@ -72,30 +72,26 @@ final class BucketSeeder {
     this.formatVersion = usesFormat2 ? FormatVersion.FORMAT_2 : 0;
   }
 
-  /** Returns the records of the leaves. */
-  CompletableFuture<List<OwnershipRecord>> writeFleet(int cellCount, Duration erasurePeriod) {
+  /**
+   * Writes the files of {@code shards}, a part of {@link #groupByShard}, and returns their records.
+   */
+  CompletableFuture<List<OwnershipRecord>> writeShards(List<Map.Entry<ShardId, int[]>> shards) {
     var limiter = new WeightedSemaphore(MAX_CONCURRENT_SHARDS);
-    return scope
-        .compute(() -> groupByShard(cellCount))
-        .thenCompose(shards ->
-            Futures.mapAll(
-                shards.entrySet(),
-                shard ->
-                    limiter.submit(
-                        1,
-                        () ->
-                            scope
-                                .compute(() -> listCarts(shard.getValue()))
-                                .thenCompose(carts -> writeShard(shard.getKey(), carts)))))
-        .thenCompose(leaves -> writeMetadata(leaves, erasurePeriod).thenApply(_ -> leaves));
+    return Futures.mapAll(
+        shards,
+        shard ->
+            limiter.submit(
+                1,
+                () ->
+                    scope
+                        .compute(() -> listCarts(shard.getValue()))
+                        .thenCompose(carts -> writeShard(shard.getKey(), carts))));
   }
 
   /** Returns the indexes of each shard's carts. Objects for 100 million would exceed the heap. */
-  private Map<ShardId, int[]> groupByShard(int cellCount) {
+  static Map<ShardId, int[]> groupByShard(int cellCount, boolean usesFormat2) {
     long maxShardBytes =
-        formatVersion == 0
-            ? Tuning.DEFAULT.maxShardBytes()
-            : Tuning.DEFAULT.getMaxFormat2ShardBytes();
+        usesFormat2 ? Tuning.DEFAULT.getMaxFormat2ShardBytes() : Tuning.DEFAULT.maxShardBytes();
     long totalBytes = sumBytes(IntStream.range(0, cellCount).mapToObj(DormantCart::create));
     int depth =
         LongMath.log2(Math.ceilDiv(totalBytes, maxShardBytes * 9 / 10), RoundingMode.CEILING);
@@ -157,8 +153,7 @@ final class BucketSeeder {
   }
 
   /** A retired lease makes nodes open the bucket as an existing fleet. */
-  private CompletableFuture<Void> writeMetadata(
-      List<OwnershipRecord> leaves, Duration erasurePeriod) {
+  CompletableFuture<Void> writeMetadata(List<OwnershipRecord> leaves, Duration erasurePeriod) {
     Map<String, MessageLite> objects = new LinkedHashMap<>();
     leaves.forEach(leaf -> objects.put(OwnershipStore.getKey(ShardId.of(leaf)), leaf));
     for (long bits = 1; bits < leaves.size(); bits++) {

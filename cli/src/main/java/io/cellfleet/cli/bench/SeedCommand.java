@@ -1,19 +1,25 @@
 package io.cellfleet.cli.bench;
 
+import com.google.common.collect.Lists;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.inspection.BucketConnection;
 import io.cellfleet.cli.inspection.BucketOptions;
+import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.proto.LayerRun;
 import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.keyfile.KeyFileStore;
 import io.cellfleet.core.storage.layer.Layers;
+import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.settings.SettingsStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -78,19 +84,9 @@ public final class SeedCommand implements Runnable {
         throw new CommandException(
             "%s contains objects, expected an empty prefix".formatted(connection.getLocation()));
       }
-      List<OwnershipRecord> leaves =
-          connection.callBucket((scope, store) ->
-              new BucketSeeder(
-                      scope,
-                      store,
-                      format == FormatVersion.FORMAT_2,
-                      new KeySeeder(
-                          scope,
-                          new KeyFileStore(scope, store, Tuning.DEFAULT.blockBytes()),
-                          keyRate,
-                          hotKeyRate,
-                          Instant.now().getEpochSecond()))
-                  .writeFleet(cellCount, erasurePeriod));
+      List<OwnershipRecord> leaves = writeShards();
+      connection.callBucket(
+          (scope, store) -> createSeeder(scope, store).writeMetadata(leaves, erasurePeriod));
       spec.commandLine()
           .getOut()
           .printf(
@@ -104,5 +100,34 @@ public final class SeedCommand implements Runnable {
               leaves.stream().mapToLong(leaf -> Layers.sumBytes(leaf.getLayersList())).sum(),
               leaves.stream().mapToLong(OwnershipRecord::getSerializedSize).sum());
     }
+  }
+
+  /** Uses several connections, because each has one event loop and at most four other threads. */
+  private List<OwnershipRecord> writeShards() {
+    List<Map.Entry<ShardId, int[]>> shards =
+        List.copyOf(
+            BucketSeeder.groupByShard(cellCount, format == FormatVersion.FORMAT_2).entrySet());
+    int connectionCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+    return Lists.partition(shards, Math.ceilDiv(shards.size(), connectionCount)).stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                connectionCount,
+                part -> {
+                  try (BucketConnection connection = bucket.openConnection()) {
+                    return connection.callBucket(
+                        (scope, store) -> createSeeder(scope, store).writeShards(part));
+                  }
+                }))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private BucketSeeder createSeeder(TaskScope scope, Bucket store) {
+    var keyFiles = new KeyFileStore(scope, store, Tuning.DEFAULT.blockBytes());
+    return new BucketSeeder(
+        scope,
+        store,
+        format == FormatVersion.FORMAT_2,
+        new KeySeeder(scope, keyFiles, keyRate, hotKeyRate, Instant.now().getEpochSecond()));
   }
 }
