@@ -85,8 +85,11 @@ tick shares the wakeup of the ring's heartbeat. A call costs a few field updates
 ## Zones
 
 A drain or a balancing move prefers a target in the source's zone, unless one elsewhere has a share that is lower by a tenth of the mean.
-A stronger preference would cause balancing moves across zones afterwards. A deploy's successor is chosen without regard to zones. The
-saving was not measured.
+A stronger preference would cause balancing moves across zones afterwards.
+
+Nodes that drain together first take the successors in their own zones. Without surge, the successor is the node that was restarted before, so `rollout` orders
+the nodes by zone. With three zones and node ids that alternate between them, every drain used to cross zones; now only each zone's first does. `ZoneTest` has the
+choice, and the loss of a zone during two drains. The bytes were not measured.
 
 ## Not done
 

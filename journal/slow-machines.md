@@ -26,6 +26,15 @@ timer lag.
 That was only partly right. On these VMs a writer's 78 MB a second lengthen even its shortest round trips, so the role still moves and takes
 the writer's shards with it. A fourth threshold would not help. Either the role must cost less, or a writer must not be compared with other nodes.
 
+## Two stages
+
+A later run of 60 VMs moved 882 shards away from slow nodes. A slow node now first loses only its weight, and with it the writer's role. It gives its shards away
+if it is still slow 20 s later, when all of its samples were taken without that role. A writer that was slow through its uploads thus keeps its shards, and so does a node after a
+burst of under 20 s. A machine that is really slow keeps them 20 s longer.
+
+Not comparing a writer with its peers at all was rejected: a writer with a slow link would then keep the role, and delay every commit. **The change has not run on
+real machines,** and the log of that run does not say how many of the 882 shards left writers.
+
 ## Why a slow node stays ready
 
 As an entry node it still delays its share of a plain client's requests, so evacuation removes only about half of its tail.

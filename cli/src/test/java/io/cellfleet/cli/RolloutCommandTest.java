@@ -114,6 +114,23 @@ class RolloutCommandTest {
   }
 
   @Test
+  void restartsOneZoneAfterAnother() {
+    List<String> zones = List.of("a", "b", "c", "a", "b");
+    IntStream.range(0, 5).forEach(index -> nodes.get("n" + index).put("zone", zones.get(index)));
+    List<String> restarted = new CopyOnWriteArrayList<>();
+
+    CommandResult result =
+        runRollout(
+            server.createRestartCommand(nodeId -> {
+              restarted.add(nodeId);
+              startNode(nodeId, "v2");
+            }));
+
+    assertThat(result.exitCode()).as(result.stderr()).isZero();
+    assertThat(restarted).containsExactly("n1", "n4", "n2", "n3", "n0");
+  }
+
+  @Test
   void limitsConcurrentRestartsAlthoughGateStaysOpen() {
     Set<String> started = ConcurrentHashMap.newKeySet();
     var canaryMayFinish = new CompletableFuture<Void>();

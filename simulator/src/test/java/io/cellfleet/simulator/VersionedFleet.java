@@ -23,11 +23,19 @@ import org.jspecify.annotations.Nullable;
 final class VersionedFleet {
   private String nextVersion = "v1";
   private @Nullable CellError nextError;
-  final FleetRun run = new FleetRun(0, this::createNode);
-  final List<NodeProcess> initialNodes = run.fleet.getProcesses();
+  private final int zoneCount;
+  final FleetRun run;
+  final List<NodeProcess> initialNodes;
+
+  VersionedFleet() {
+    this(1);
+  }
 
   /** Replaces the simulator's clients, which treat an error of cell code as a violation. */
-  VersionedFleet() {
+  VersionedFleet(int zoneCount) {
+    this.zoneCount = zoneCount;
+    run = new FleetRun(0, this::createNode);
+    initialNodes = run.fleet.getProcesses();
     run.clients.stopTraffic();
     runSeconds(2);
     sendQuery();
@@ -76,6 +84,11 @@ final class VersionedFleet {
     return results.getFirst();
   }
 
+  /** The nodes n0, n1 and so on are in the zones in turn. */
+  int getZoneIndex(NodeConfig config) {
+    return Integer.parseInt(config.nodeId().substring(1)) % zoneCount;
+  }
+
   private void sendQuery() {
     CellRequest request =
         CellRequest.newBuilder()
@@ -115,7 +128,7 @@ final class VersionedFleet {
             config.cellUrl(),
             nextVersion,
             config.schema(),
-            config.zone(),
+            "zone" + getZoneIndex(config),
             config.memoryLimitBytes(),
             config.commitInterval(),
             config.tuning(),

@@ -120,6 +120,24 @@ final class RecordPlanner {
   }
 
   /**
+   * A drain fills the node that was restarted before it, so in this order the cells stay in their
+   * zone. The zone of the node through which the fleet is observed comes last, like that node.
+   */
+  private static List<String> listNodesByZone(FleetView fleet) {
+    List<String> lastZones =
+        fleet.nodes().stream()
+            .filter(node -> node.nodeId().equals(fleet.servedBy()))
+            .map(FleetView.Node::zone)
+            .toList();
+    return fleet.nodes().stream()
+        .sorted(
+            Comparator.comparing((FleetView.Node node) -> lastZones.contains(node.zone()))
+                .thenComparing(FleetView.Node::zone))
+        .map(FleetView.Node::nodeId)
+        .toList();
+  }
+
+  /**
    * Nodes that are not ready come first, since they close the gate. The node through which the
    * fleet is observed comes last, except for a ready node whose command is likely to fail again.
    */
@@ -129,9 +147,7 @@ final class RecordPlanner {
       List<NodeProgress> recordedNodes,
       List<String> pendingRestarts) {
     List<String> nodeIds =
-        settings.nodeIds().isEmpty()
-            ? fleet.nodes().stream().map(FleetView.Node::nodeId).toList()
-            : settings.nodeIds();
+        settings.nodeIds().isEmpty() ? listNodesByZone(fleet) : settings.nodeIds();
     return nodeIds.stream()
         .distinct()
         .sorted(

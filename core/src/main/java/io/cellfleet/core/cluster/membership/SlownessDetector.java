@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
  * traffic of a log's writer raises, plus a trimmed mean of timer lag, which ignores an isolated
  * pause and reacts the sooner the longer the lag is. Losing load and roles may be what makes the
  * node fast again, so the result holds for minutes, and twice as long each time.
+ *
+ * <p>A log's writer can be slow only because of its uploads. A lower weight takes that role from
+ * it, so the slowness is <em>confirmed</em> only by samples that were all taken afterwards.
  */
 final class SlownessDetector {
   private static final Logger logger = LoggerFactory.getLogger(SlownessDetector.class);
@@ -34,6 +37,9 @@ final class SlownessDetector {
   private static final Duration MIN_SLOW_PERIOD = Duration.ofMinutes(3);
   private static final Duration MAX_SLOW_PERIOD = Duration.ofHours(1);
 
+  /** The time for the writer's role to move, and then for {@code ROUND_TRIP_COUNT} samples. */
+  private static final Duration CONFIRMATION_DELAY = Duration.ofSeconds(20);
+
   /** Every node is slow while it compiles its code, which the slow start already accounts for. */
   private static final Duration MIN_AGE = Duration.ofSeconds(CapacityWeight.ROLE_AGE_SECONDS);
 
@@ -46,6 +52,8 @@ final class SlownessDetector {
   private Duration slowPeriod = MIN_SLOW_PERIOD;
   private long roundTripNanos;
   private boolean slow;
+  private boolean confirmed;
+  private long slowStartNanos;
 
   SlownessDetector(TaskScope scope, Runnable changeListener) {
     this.scope = scope;
@@ -55,6 +63,10 @@ final class SlownessDetector {
 
   boolean isSlow() {
     return slow;
+  }
+
+  boolean isConfirmed() {
+    return confirmed;
   }
 
   long getRoundTripNanos() {
@@ -83,11 +95,19 @@ final class SlownessDetector {
     roundTripNanos =
         (long) Quantiles.quartiles().index(1).compute(ownSamples) + computeMeanLagNanos();
     long typicalNanos = (long) Quantiles.median().compute(peerRoundTrips);
-    if (!slow
-        && scope.hasElapsed(startNanos, MIN_AGE)
-        && typicalNanos > 0
-        && roundTripNanos > MAX_RATIO * typicalNanos
-        && roundTripNanos - typicalNanos > MIN_DIFFERENCE.toNanos()) {
+    boolean exceedsPeers =
+        scope.hasElapsed(startNanos, MIN_AGE)
+            && typicalNanos > 0
+            && roundTripNanos > MAX_RATIO * typicalNanos
+            && roundTripNanos - typicalNanos > MIN_DIFFERENCE.toNanos();
+    if (exceedsPeers
+        && slow
+        && !confirmed
+        && scope.hasElapsed(slowStartNanos, CONFIRMATION_DELAY)) {
+      logger.info("Round trips still take {} us, so the shards may move", roundTripNanos / 1_000);
+      confirmed = true;
+      changeListener.run();
+    } else if (exceedsPeers && !slow) {
       logger.info(
           "Reducing the capacity weight: round trips take {} us, and those of peers {} us",
           roundTripNanos / 1_000,
@@ -110,6 +130,8 @@ final class SlownessDetector {
 
   private void setSlow(boolean value) {
     slow = value;
+    confirmed = false;
+    slowStartNanos = scope.readNanos();
     changeListener.run();
   }
 }

@@ -105,6 +105,11 @@ public final class StatusExchange {
     return slowness.isSlow();
   }
 
+  /** Returns whether this node has stayed slow after losing its roles. */
+  public boolean isSlownessConfirmed() {
+    return slowness.isConfirmed();
+  }
+
   /**
    * Tells all peers of a shard's new owner at once, because their requests may be waiting for it.
    */
@@ -164,6 +169,7 @@ public final class StatusExchange {
         .setIntroductionKey(membership.introductionKey)
         .setRoundTripNanos(slowness.getRoundTripNanos())
         .setSlow(slowness.isSlow())
+        .setSlownessUnconfirmed(slowness.isSlow() && !slowness.isConfirmed())
         .build();
   }
 

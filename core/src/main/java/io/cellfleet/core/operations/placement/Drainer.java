@@ -11,8 +11,10 @@ import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.storage.bucket.Bucket;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -140,7 +142,7 @@ public final class Drainer {
   private Optional<PlannedMove> planMove(Shard shard) {
     List<NodeLoad> peers = mover.describePeers();
     if (successor.isEmpty()) {
-      successor = PlacementPolicy.chooseSuccessor(shards.getShare(), peers, computeDrainIndex());
+      successor = chooseSuccessor(peers);
     }
     boolean retryPreferred = !scope.hasElapsed(progressNanos, PREFERRED_TARGET_TIMEOUT);
     return mover
@@ -154,9 +156,18 @@ public final class Drainer {
         .filter(move -> mover.isAvailable(move.target()));
   }
 
-  private int computeDrainIndex() {
-    return membership.computeRank(
-        /* key= */ 0,
-        peer -> peer.getStatus().getDraining() && routes.getShare(peer.getIncarnation()) > 0);
+  private Optional<Successor> chooseSuccessor(List<NodeLoad> peers) {
+    NavigableMap<String, String> zonesByIncarnation = new TreeMap<>();
+    membership
+        .listMembers(
+            peer -> peer.getStatus().getDraining() && routes.getShare(peer.getIncarnation()) > 0)
+        .forEach(peer -> zonesByIncarnation.put(peer.getIncarnation(), peer.getLease().getZone()));
+    NodeLoad source = mover.describeSource();
+    zonesByIncarnation.put(source.incarnation(), source.zone());
+    return PlacementPolicy.chooseSuccessor(
+        shards.getShare(),
+        peers,
+        List.copyOf(zonesByIncarnation.values()),
+        zonesByIncarnation.headMap(source.incarnation()).size());
   }
 }

@@ -18,6 +18,7 @@ record NodeLoad(
     long requestRate,
     long availableBytes,
     boolean newerVersion,
+    String zone,
     boolean otherZone,
     int inboundMoveCount) {
 
@@ -35,6 +36,7 @@ record NodeLoad(
         requestRate,
         availableBytes - bytes,
         newerVersion,
+        zone,
         otherZone,
         inboundMoveCount);
   }

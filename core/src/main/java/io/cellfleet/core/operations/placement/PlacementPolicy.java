@@ -4,10 +4,12 @@ import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.toCollection;
 
 import io.cellfleet.core.shard.handoff.HandoffReceiver;
 import io.cellfleet.core.shard.handoff.HandoffTerms;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -67,16 +69,35 @@ record PlacementPolicy(long hotRequestRate) {
   }
 
   /**
-   * Chooses among the newer-version nodes that await shards, oldest first.
+   * Chooses among the newer-version nodes that await shards, oldest first. Traffic between zones is
+   * billed, so the draining nodes first take the candidates in their own zones, and then the rest.
    *
-   * @param drainIndex the source's index among the nodes that drain at the same time
+   * @param drainingZones the zone of each node that drains now, in an order that all of them share
+   * @param drainIndex the source's index in {@code drainingZones}
    */
   static Optional<Successor> chooseSuccessor(
-      double sourceShare, List<NodeLoad> peers, int drainIndex) {
-    return peers.stream()
-        .filter(peer -> peer.newerVersion() && peer.share() <= computeCanaryShare(peers))
-        .sorted(comparingLong(NodeLoad::ageSeconds).reversed().thenComparing(NodeLoad::incarnation))
-        .skip(drainIndex)
+      double sourceShare, List<NodeLoad> peers, List<String> drainingZones, int drainIndex) {
+    List<NodeLoad> candidates =
+        peers.stream()
+            .filter(peer -> peer.newerVersion() && peer.share() <= computeCanaryShare(peers))
+            .sorted(
+                comparingLong(NodeLoad::ageSeconds).reversed().thenComparing(NodeLoad::incarnation))
+            .collect(toCollection(ArrayList::new));
+    int unmatchedCount = 0;
+    for (int index = 0; index < drainingZones.size(); index++) {
+      String zone = drainingZones.get(index);
+      Optional<NodeLoad> match =
+          candidates.stream().filter(peer -> peer.zone().equals(zone)).findFirst();
+      if (match.isPresent() && index == drainIndex) {
+        return Optional.of(new Successor(match.get().incarnation(), sourceShare));
+      }
+      match.ifPresent(candidates::remove);
+      if (match.isEmpty() && index < drainIndex) {
+        unmatchedCount++;
+      }
+    }
+    return candidates.stream()
+        .skip(unmatchedCount)
         .findFirst()
         .map(peer -> new Successor(peer.incarnation(), sourceShare));
   }

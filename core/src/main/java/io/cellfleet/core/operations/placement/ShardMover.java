@@ -96,21 +96,25 @@ final class ShardMover {
         sumRequestRates(remaining),
         /* availableBytes= */ 0,
         /* newerVersion= */ false,
+        lease.getPublishedLease().getZone(),
         /* otherZone= */ false,
         /* inboundMoveCount= */ 0);
   }
 
   /** Returns whether this node is so slow that it should give all of its shards away. */
   boolean isEvacuated() {
-    return statuses.isSlow() && listEvacuatedNodes().contains(lease.getIncarnation());
+    return statuses.isSlownessConfirmed() && listEvacuatedNodes().contains(lease.getIncarnation());
   }
 
   private List<String> listEvacuatedNodes() {
     List<Member> peers = membership.listMembers(Member::isAcceptingShards);
     return PlacementPolicy.selectEvacuatedNodes(
         Stream.concat(
-            peers.stream().filter(peer -> peer.getStatus().getSlow()).map(Member::getIncarnation),
-            statuses.isSlow() ? Stream.of(lease.getIncarnation()) : Stream.empty()),
+            peers.stream()
+                .filter(peer ->
+                    peer.getStatus().getSlow() && !peer.getStatus().getSlownessUnconfirmed())
+                .map(Member::getIncarnation),
+            statuses.isSlownessConfirmed() ? Stream.of(lease.getIncarnation()) : Stream.empty()),
         1 + peers.size());
   }
 
@@ -138,6 +142,7 @@ final class ShardMover {
         peer.getStatus().getRequestsPerSecond() + sumRequestRates(inbound),
         MemoryBudget.computeSpareBytes(peer.getStatus()),
         peer.runsNewerVersionThan(lease.getPublishedLease()),
+        peer.getLease().getZone(),
         !peer.getLease().getZone().equals(lease.getPublishedLease().getZone()),
         inbound.size());
   }

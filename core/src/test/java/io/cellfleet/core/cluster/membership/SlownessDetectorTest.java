@@ -25,6 +25,22 @@ class SlownessDetectorTest {
     assertThat(detector.isSlow()).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3000,false", "9000,true"})
+  void confirmsSlownessOnlyIfItOutlastsRoleOfWriter(long laterMicros, boolean expected) {
+    recordHeartbeats(30, 3_000, 3_000);
+    while (!detector.isSlow()) {
+      recordHeartbeats(1, 9_000, 3_000);
+    }
+    // The role takes a few seconds to move.
+    recordHeartbeats(4, 9_000, 3_000);
+    assertThat(detector.isConfirmed()).isFalse();
+
+    recordHeartbeats(30, laterMicros, 3_000);
+
+    assertThat(detector.isConfirmed()).isEqualTo(expected);
+  }
+
   @Test
   void staysSlowForMinutesAfterRoundTripsRecover() {
     recordHeartbeats(30, 9_000, 3_000);

@@ -45,7 +45,7 @@ class PlacementPolicyTest {
           """)
   void plansDrain(String name, String shard, String peers, boolean urgent, String expected) {
     List<NodeLoad> targets = parseNodes(peers);
-    var successor = PlacementPolicy.chooseSuccessor(MEAN_SHARE, targets, 0);
+    var successor = PlacementPolicy.chooseSuccessor(MEAN_SHARE, targets, List.of(""), 0);
     assertTarget(
         name,
         policy.planDrain(parseShard(shard), targets, MEAN_SHARE, successor, urgent),
@@ -53,11 +53,25 @@ class PlacementPolicyTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"0,c", "1,b", "2,a", "3,none"})
+  void matchesDrainsWithSuccessorsInTheirZonesFirst(int drainIndex, String expected) {
+    List<NodeLoad> peers =
+        parseNodes(
+            "a newer shards=0 age=9 zone=x; b newer shards=0 age=5 zone=y; c newer shards=0 age=1 zone=y");
+    assertThat(
+            PlacementPolicy.chooseSuccessor(
+                    MEAN_SHARE, peers, List.of("z", "y", "x", "x"), drainIndex)
+                .map(PlacementPolicy.Successor::incarnation)
+                .orElse("none"))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
   @CsvSource({"0,b", "1,a", "2,none"})
   void givesConcurrentDrainsDifferentSuccessors(int drainIndex, String expected) {
     List<NodeLoad> peers = parseNodes("a newer shards=0 age=5; b newer shards=0 age=9; c newer");
     assertThat(
-            PlacementPolicy.chooseSuccessor(MEAN_SHARE, peers, drainIndex)
+            PlacementPolicy.chooseSuccessor(MEAN_SHARE, peers, List.of("", "", ""), drainIndex)
                 .map(PlacementPolicy.Successor::incarnation)
                 .orElse("none"))
         .isEqualTo(expected);
@@ -171,6 +185,7 @@ class PlacementPolicyTest {
         parseAttribute(tokens, "rate=", 300),
         parseAttribute(tokens, "spare=", 1_000),
         tokens.contains("newer"),
+        String.join("", listValues(tokens, "zone=")),
         tokens.contains("other-zone"),
         parseAttribute(tokens, "inbound=", 0));
   }
