@@ -25,11 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LoopStreams {
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(1);
-  private static final long MIN_SLICE_NANOS = Duration.ofNanos(250_000).toNanos();
-  private static final long MAX_SLICE_NANOS = Duration.ofMillis(4).toNanos();
-
-  /** A slice is this many times shorter than the wait for it, so other work cannot starve it. */
-  private static final int WAIT_PER_SLICE = 2;
+  private static final Duration WRITE_SLICE = Duration.ofNanos(250_000);
 
   final Set<EventStream> streams = new LinkedHashSet<>();
 
@@ -37,7 +33,6 @@ final class LoopStreams {
   private final MemoryPool memory;
   private final Queue<EventStream> writeQueue = new ArrayDeque<>();
   private boolean isSliceScheduled;
-  private long scheduleNanos;
 
   /** The core passes a result to all subscribers of its query in succession. */
   private @Nullable SharedEvent latestEvent;
@@ -83,7 +78,6 @@ final class LoopStreams {
   private void scheduleSlice() {
     if (!isSliceScheduled && !writeQueue.isEmpty()) {
       isSliceScheduled = true;
-      scheduleNanos = System.nanoTime();
       var _ =
           ioLoop.schedule(
               () -> NodeEventLoop.runGuarded(this::runSlice),
@@ -94,12 +88,10 @@ final class LoopStreams {
 
   private void runSlice() {
     long startNanos = System.nanoTime();
-    long sliceNanos =
-        Math.clamp((startNanos - scheduleNanos) / WAIT_PER_SLICE, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
     try {
       do {
         writeQueue.remove().writeWaitingEvent();
-      } while (!writeQueue.isEmpty() && System.nanoTime() - startNanos < sliceNanos);
+      } while (!writeQueue.isEmpty() && System.nanoTime() - startNanos < WRITE_SLICE.toNanos());
     } finally {
       isSliceScheduled = false;
       scheduleSlice();
