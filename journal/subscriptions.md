@@ -76,6 +76,19 @@ The warm-up also opens streams now. With both, in three alternating runs on 8 co
 | Duration, s | 30.2-31.4 | 34.3-34.8 |
 | No streams: write p99 | 112, 111, 114 | 123, 108, 109 |
 
+The warm-up's own gain was not measured. Without streams, the deploy's write p99.9 was 178, 141 and 144 ms before, and 183, 154 and 153 ms after.
+
+**With a hot cell, the deploy still misses the target.** In a further run on a busier machine, p99 was 1,004 ms. Each event was about 100 ms old when it was
+written, but one pass over a node's 3,000 subscribers took up to 1.4 s: a loop that is short of CPU time gives its slices of 0.25 ms too small a share.
+Commit c018c95f made a slice half as long as the wait for it, up to 4 ms. One run of each, which also differ in unrelated commits:
+
+| Slice | To event, p50 / p99 | Write p50 / p99 | Deploy, s |
+| --- | --- | --- | --- |
+| 0.25 ms | 157 / 1,004 | 76 / 218 | 34.5 |
+| Half of the wait | 145 / 291 | 112 / 259 | 37.9 |
+
+That missed the target too, and slowed every command, so the next commit removed it. Ratios in between, and nodes with cores of their own, were not tried.
+
 One node with a heap of 2 GiB held 15,000 streams, and sent 75,000 events a second with a p99 of 140-145 ms and about 1.8 cores. A limit of 20,000 file descriptors
 allows a node only 10,400 streams, so all these runs used a build with smaller reserves of descriptors. The product's reserves are unchanged.
 
@@ -84,6 +97,9 @@ allows a node only 10,400 streams, so all these runs used a build with smaller r
 A model that had not written this code read it, and held 40 streams on real nodes through splits and joins, a deletion and recreation, a restore, an eviction, an alarm,
 the kill, pause and drain of an owner, and a pause of the store. After each, every stream had the last write and increasing ids. None had ended at the end of the run, and
 none showed a write while the store was paused. A query that takes 700 ms, longer than a confirmation waits, also delivered its last result.
+
+The Java, TypeScript and Python clients followed one query through nginx, and got all ten results in order through a deploy, a rotation of the signing key,
+a token's expiry, a kill and a pause. The slowest needed 40 s to leave the paused node.
 
 `spec/subscriptions.pml` models the confirmations. It found no fault, and each of its nine variants fails.
 
