@@ -29,6 +29,9 @@ final class BatchSender {
 
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(5);
 
+  /** Applies while no call is about to become overdue. Each check wakes the event loop. */
+  private static final Duration MAX_CHECK_INTERVAL = Duration.ofMillis(40);
+
   /**
    * The delay after which a batch also goes to the log after the standby. That is this node's own
    * log, and the delay is long because a fleet in which every node writes its own log needs many
@@ -56,6 +59,7 @@ final class BatchSender {
   private final LogClient client;
   private final Counters counters;
   private final CoalescingTask checkTask;
+  private final CoalescingTask failureCheckTask;
   private final HedgeDelay hedgeDelay = new HedgeDelay();
 
   /** Oldest first. The first is unconfirmed. */
@@ -79,7 +83,9 @@ final class BatchSender {
     this.selector = selector;
     this.client = client;
     this.counters = counters;
-    this.checkTask = new CoalescingTask(scope, CHECK_INTERVAL, this::checkPendingBatches);
+    this.checkTask =
+        new CoalescingTask(scope, this::computeCheckInterval, this::checkPendingBatches);
+    this.failureCheckTask = new CoalescingTask(scope, CHECK_INTERVAL, this::checkPendingBatches);
   }
 
   /** Completes once {@code batch}, which has records, is in the bucket. */
@@ -144,6 +150,16 @@ final class BatchSender {
     return sendNanos != null && scope.hasElapsed(sendNanos.element(), delay);
   }
 
+  private Duration computeCheckInterval() {
+    Queue<Long> sendNanos = unansweredCalls.get(selector.getLogs().getFirst());
+    long ageNanos = sendNanos == null ? 0 : scope.readNanos() - sendNanos.element();
+    return Duration.ofNanos(
+        Math.clamp(
+            getHedgeDelay().toNanos() - ageNanos,
+            CHECK_INTERVAL.toNanos(),
+            MAX_CHECK_INTERVAL.toNanos()));
+  }
+
   private void checkPendingBatches() {
     if (pendingBatches.isEmpty()) {
       return;
@@ -177,6 +193,7 @@ final class BatchSender {
               } else if (!selector.isOwnLog(log)) {
                 pending.logs().remove(log);
                 selector.reportFailure(log, outcome.description);
+                failureCheckTask.requestRun();
               }
             }));
   }

@@ -18,7 +18,9 @@ import java.util.function.Supplier;
  */
 public final class ProcessMonitor implements JvmMonitor {
   private static final long YOUNG_NANOS = Duration.ofSeconds(30).toNanos();
-  private static final long MIN_POLL_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
+
+  /** A poll calls into the JVM for each collector. A shorter pause may be dated this much later. */
+  private static final long MIN_POLL_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
   /** The total is in whole milliseconds, so any pause can add 1 to it. */
   private static final long MIN_PAUSE_MILLIS = 2;
