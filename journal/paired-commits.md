@@ -79,8 +79,13 @@ larger, until 15 MiB wait in the link's queue. `UploadBackoffTest` reproduces th
 | Within 6 s, without that time | 48 / 75 | 65 / 126 | 77 / 145 | 142 / 312 | A stall of 300 ms cut the limit to 10 MB/s |
 | **The same, measured only from the third round** | 48 / 75 | 66 / 128 | 78 / 142 | 130 / 355 | Chosen |
 
-The first three rows were measured for 4 s, the fourth for 6 s and the others for 10 s. This has not run on real machines yet. The bytes themselves remain to be
-reduced: by compressing batches at their clients, or by omitting from marks what a stored mark holds, about 13% of their bytes by calculation.
+The first three rows were measured for 4 s, the fourth for 6 s and the others for 10 s. This has not run on real machines yet. [Compression](log-bytes.md) reduces the bytes themselves.
+
+## One write per second and key
+
+R2 has that limit. In virtual time, a log then used its 48 marks within 130 ms, and committed nothing for the rest of each second: the write p50 / p99 was
+127 / 916 ms. `KeyLimitDetector` spaces the marks by 26 ms once 24 of them were throttled and no segment was, which gave 88 / 158 (`KeyRateLimitTest`). A limit of the
+whole bucket throttles segments too, so it does not trigger that. Each new log needs about two seconds to notice the limit.
 
 ## Found on the way
 

@@ -78,6 +78,7 @@ final class LogWriter {
   private int remainingAttemptCount;
 
   private int consecutiveFailureCount;
+  private long throttleCount;
   private long latestAttemptNanos;
   private boolean awaitingAdmission;
   private boolean hedgeScheduled;
@@ -192,6 +193,10 @@ final class LogWriter {
 
   long getMaxInFlightBytes() {
     return IN_FLIGHT_BYTES_PER_SLOT * log.getWindow();
+  }
+
+  long getThrottleCount() {
+    return throttleCount;
   }
 
   boolean isStopped() {
@@ -324,6 +329,10 @@ final class LogWriter {
         finishAttempt(slot, true);
       }
       case StoreResult.PreconditionFailed _ -> scope.spawn(inspectOccupiedSlot(slot));
+      case StoreResult.Throttled _ -> {
+        throttleCount++;
+        finishAttempt(slot, false);
+      }
       default -> finishAttempt(slot, false);
     }
   }

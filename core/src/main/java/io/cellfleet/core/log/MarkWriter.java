@@ -2,6 +2,7 @@ package io.cellfleet.core.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.CoalescingTask;
 import io.cellfleet.core.base.async.TaskScope;
@@ -53,6 +54,7 @@ final class MarkWriter {
   private final LogWriter writer;
   private final RequestPacer pacer;
   private final MarkSets sets;
+  private final KeyLimitDetector keyLimit;
   private final CoalescingTask writeTask;
   private final CoalescingTask checkTask;
   private final Watermark markedIndex = new Watermark();
@@ -84,11 +86,8 @@ final class MarkWriter {
     this.lease = lease;
     this.writer = writer;
     this.pacer = pacer;
-    this.writeTask =
-        new CoalescingTask(
-            scope,
-            () -> pacer.computeInterval(scope.readNanos(), writer.getSegmentBytes()),
-            this::writeIfDue);
+    this.keyLimit = new KeyLimitDetector(setSize);
+    this.writeTask = new CoalescingTask(scope, this::computeInterval, this::writeIfDue);
     this.checkTask = new CoalescingTask(scope, TRAILING_DELAY, writeTask::requestRun);
     this.sets =
         new MarkSets(
@@ -137,6 +136,12 @@ final class MarkWriter {
   void eraseMarks() {
     sets.eraseMarks();
     markedIndex.advanceTo(Long.MAX_VALUE);
+  }
+
+  private Duration computeInterval() {
+    return Comparators.max(
+        pacer.computeInterval(scope.readNanos(), writer.getSegmentBytes()),
+        keyLimit.getMinMarkInterval());
   }
 
   private void writeIfDue() {
@@ -228,6 +233,7 @@ final class MarkWriter {
   /** A throttled attempt is not repeated, since the next mark supersedes it. */
   private CompletableFuture<Void> handleResult(Mark mark, Attempt attempt, StoreResult result) {
     if (result instanceof StoreResult.Throttled) {
+      keyLimit.recordThrottledMark(writer.getThrottleCount());
       finishAttempt(mark, attempt, Optional.of(mark));
       return completedFuture(null);
     }

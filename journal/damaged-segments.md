@@ -1,0 +1,39 @@
+# Surviving a damaged segment
+
+**Decision.** Segments and marks state the indexes of their batches. A recovery that meets a damaged or missing segment reads its neighbors and all marks,
+and goes on if the indexes prove that it has everything that the segment held.
+
+## Problem
+
+One damaged segment of a shared log failed every cell of each node that had crashed with its writer, which can be the whole fleet. Yet a busy log has each batch in
+about 15 consecutive segments and as many marks. The recovery could not use them, because it could not tell what the damaged one had held.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Rely on the gaps in each client's sequence | A missing last record leaves no gap |
+| [A ring](ring.md), in which any one object is redundant | Slower takeovers, and more bytes |
+| Require only the batches up to the marks' highest index, since no later one was acknowledged | A paused writer could acknowledge more once a delayed mark arrives, so the marks would have to be sealed. And altered last segments with marks that are put back would lose writes silently, which 60a4fa4 reports |
+| **Require an intact object that states where the last slot ends** | Chosen. Such a statement stays true if its object is put back, and the result includes that of the undamaged log, so no other rule changes |
+
+Each mark therefore names the latest slot that had started, with its last index. The lease has the index at the floor.
+
+## What it survives
+
+`DamagedSegmentTest` crashes three nodes under load, in virtual time.
+
+| Damage | Before | Now |
+| --- | --- | --- |
+| Every other segment is truncated, or deleted | `data_corrupt` | Recovered |
+| All segments of the last write are truncated or deleted | `data_corrupt` | Recovered from the marks |
+| 80 consecutive segments | `data_corrupt` | The same |
+| The last segments are truncated, and the marks are put back | `data_corrupt` | The same |
+
+Two single damages remain fatal. One is the very last segment, if no mark started after it. The other is a batch with only one segment whose marks have been
+overwritten, as in a node's own log. `inspect` and `doctor` still report the damaged object until the recovery has ended, which is what an operator needs to see.
+
+A damaged last segment also used to stop the cleanup of its log, and with it the erasure. Sealing now counts it as data. It may have been a distant seal, so the empty slots
+below it are sealed too.
+
+It costs about 12 bytes per segment and per mark, and no request.
