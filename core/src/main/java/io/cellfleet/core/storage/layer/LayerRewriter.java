@@ -121,10 +121,10 @@ public record LayerRewriter(
    * {@code purgedHashes}.
    */
   public CompletableFuture<Map<String, List<Layer>>> purgeInPlace(
-      List<Layer> layers,
+      List<Layer> intactLayers,
       NavigableSet<Long> purgedHashes,
       LongFunction<CheckpointWriter> createWriter) {
-    return findLayersWith(layers, purgedHashes)
+    return findLayersWith(intactLayers, purgedHashes)
         .thenCompose(affected -> mergeCells(affected, purgedHashes, createWriter));
   }
 
