@@ -74,6 +74,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One cell's idempotency records crashed its owner and each next owner](memory/idempotency-record-memory.md)
 - [One large change ended a node with a small heap and a full cache](memory/large-change-memory.md)
 - [A burst of commands with large results ended both nodes](memory/large-command-results.md)
+- [A few large replies excluded all commands of their cell](memory/large-replies-exclude-commands.md)
 - [The same cells could fail to load each time](memory/load-loses-turn.md)
 - [Compactions of large cells starved loads](memory/loads-behind-merges.md)
 - [A recovery read a log of unbounded size](memory/log-recovery-memory.md)

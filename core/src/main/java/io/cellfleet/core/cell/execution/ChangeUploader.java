@@ -147,8 +147,9 @@ final class ChangeUploader {
       upload.firstReference().complete(references.get(firstIndex));
       // In the order of the list, because that of the map is not deterministic.
       for (CellChange change : changes) {
-        if (isUploaded(change)) {
-          rollUps.discardChange(unusedReferences.remove(change));
+        Layer unused = unusedReferences.remove(change);
+        if (unused != null) {
+          rollUps.discardChange(unused);
         }
       }
       firstIndex += changes.size();
