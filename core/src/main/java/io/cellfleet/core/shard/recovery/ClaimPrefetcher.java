@@ -41,7 +41,7 @@ final class ClaimPrefetcher {
 
   private static final long NEWEST_LAYER_BYTES = 4 << 20;
 
-  private record PrefetchedRecord(String owner, CompletableFuture<ClaimBasis> basis) {}
+  private record PrefetchedRecord(String owner, CompletableFuture<ClaimBasis> basis, boolean preparing) {}
 
   private final TaskScope scope;
   private final ClaimPreparer preparer;
@@ -52,6 +52,7 @@ final class ClaimPrefetcher {
   private final BooleanSupplier acceptingShards;
   private final long maxBytes;
   private final Map<ShardId, PrefetchedRecord> records = new LinkedHashMap<>();
+  private int cancellationCount;
 
   ClaimPrefetcher(
       TaskScope scope,
@@ -75,6 +76,16 @@ final class ClaimPrefetcher {
         Optional.ofNullable(membership.findMember(incarnation))
             .filter(member -> member.isGone() && !member.getStatus().getDraining())
             .ifPresent(this::prefetchRecords));
+  }
+
+  /** Returns whether a record may name this node as its successor, and no claim has taken it. */
+  boolean hasPreparations() {
+    return cancellationCount > 0 || records.values().stream().anyMatch(PrefetchedRecord::preparing);
+  }
+
+  boolean isPreparing(ShardId shard) {
+    PrefetchedRecord prefetched = records.get(shard);
+    return prefetched != null && prefetched.preparing();
   }
 
   void prefetchResult(PendingRecovery recovery) {
@@ -104,7 +115,7 @@ final class ClaimPrefetcher {
       listLikelyClaims(suspect)
           .forEach(shard -> {
             if (!records.containsKey(shard)) {
-              retainRecord(shard, suspect, preparer.readRecord(shard));
+              retainRecord(shard, new PrefetchedRecord(suspect.getIncarnation(), preparer.readRecord(shard), /* preparing= */ false));
             }
           });
     }
@@ -119,8 +130,10 @@ final class ClaimPrefetcher {
           prefetched == null ? preparer.readRecord(shard) : prefetched.basis();
       retainRecord(
           shard,
-          owner,
-          prepares ? read.thenCompose(basis -> preparer.prepareClaim(basis, owner)) : read);
+          new PrefetchedRecord(
+              owner.getIncarnation(),
+              prepares ? read.thenCompose(basis -> preparer.prepareClaim(basis, owner)) : read,
+              prepares));
       var _ =
           read.thenCompose(
               basis -> keys.preloadFilters(shard, basis.record().value().getKeys().getRunsList()));
@@ -157,10 +170,21 @@ final class ClaimPrefetcher {
         .toList();
   }
 
-  private void retainRecord(ShardId shard, Member owner, CompletableFuture<ClaimBasis> basis) {
-    var prefetched = new PrefetchedRecord(owner.getIncarnation(), basis);
+  /** A preparation that no claim has taken is cancelled, so that this node can leave. */
+  private void retainRecord(ShardId shard, PrefetchedRecord prefetched) {
     records.put(shard, prefetched);
-    scope.schedule(RETENTION, () -> records.remove(shard, prefetched));
+    scope.schedule(
+        RETENTION,
+        () -> {
+          if (records.remove(shard, prefetched) && prefetched.preparing()) {
+            cancellationCount++;
+            var _ =
+                prefetched
+                    .basis()
+                    .thenCompose(preparer::cancelPreparation)
+                    .whenComplete((_, _) -> cancellationCount--);
+          }
+        });
   }
 
   /** Of a shard that does not fit, only the newest layers have a large share of cells in use. */

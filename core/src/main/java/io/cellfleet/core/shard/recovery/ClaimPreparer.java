@@ -2,6 +2,7 @@ package io.cellfleet.core.shard.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.proto.LeaseState;
@@ -54,6 +55,15 @@ record ClaimPreparer(OwnershipStore store, Membership membership, LeaseKeeper ow
             result instanceof CasResult.Applied<OwnershipRecord>
                 ? completedFuture(new ClaimBasis(result.current(), /* prepared= */ true))
                 : readRecord(ShardId.of(record)));
+  }
+
+  /** The caller must never serve the shard from {@code basis}. After a conflict, it is claimed. */
+  CompletableFuture<Void> cancelPreparation(ClaimBasis basis) {
+    OwnershipRecord.Builder unprepared =
+        basis.record().value().toBuilder().clearSuccessor().clearSuccessorClaims();
+    return basis.prepared()
+        ? Futures.discardResult(store.replaceRecord(basis.record(), unprepared, Priority.OWNERSHIP))
+        : completedFuture(null);
   }
 
   /** The shards of an owner whose recovery has ended can be claimed at once. */

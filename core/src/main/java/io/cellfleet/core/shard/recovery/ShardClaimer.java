@@ -95,7 +95,7 @@ public final class ShardClaimer {
   }
 
   public boolean isClaiming() {
-    return claimCount > 0;
+    return claimCount > 0 || prefetcher.hasPreparations();
   }
 
   /** Learns all shards from one listing, which is cheaper than a descent from the root. */
@@ -105,6 +105,8 @@ public final class ShardClaimer {
 
   /** Fails with {@link CorruptObjectException} if the shard cannot be served. */
   public CompletableFuture<Void> resolveShard(ShardId shard) {
+    int preparationCount = prefetcher.isPreparing(shard) ? 1 : 0;
+    claimCount += preparationCount;
     return prefetcher
         .takeRecord(shard)
         .thenCompose(basis -> {
@@ -114,7 +116,8 @@ public final class ShardClaimer {
           preparedRecords.add(basis.record());
           return actOnRecord(basis.record())
               .whenComplete((_, _) -> preparedRecords.remove(basis.record()));
-        });
+        })
+        .whenComplete((_, _) -> claimCount -= preparationCount);
   }
 
   private CompletableFuture<Versioned<OwnershipRecord>> markIfOwned(
@@ -263,7 +266,8 @@ public final class ShardClaimer {
   }
 
   private CompletableFuture<Void> claimShard(Versioned<OwnershipRecord> record, Layer recovered) {
-    if (!acceptingShards.getAsBoolean()) {
+    // A node that has begun to drain finishes its prepared claims, and hands those shards off.
+    if (!acceptingShards.getAsBoolean() && !preparedRecords.contains(record)) {
       return completedFuture(null);
     }
     if (!record.value().getLostKey().isEmpty()) {

@@ -2,6 +2,7 @@ package io.cellfleet.core.shard.recovery;
 
 import static io.cellfleet.core.testing.TestFleet.buildCommand;
 import static io.cellfleet.core.testing.TestFleet.buildQuery;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -26,6 +27,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The owner of a cell at version 1 fails, and a successor prepares its claim. */
 class PreparedClaimTest {
@@ -38,12 +41,14 @@ class PreparedClaimTest {
   private final TestNode owner = fleet.startNode("owner");
   private final List<TestNode> peers = Stream.of("a", "b", "c").map(fleet::startNode).toList();
   private String cellId = "";
+  private String recordKey = "";
 
   @BeforeEach
   void writeCell() {
     fleet.runSeconds(90);
     cellId = fleet.findCellOwnedBy("owner", owner);
     assertThat(owner.sendRequest(buildCommand(cellId)).getReply().getVersion()).isEqualTo(1);
+    recordKey = OwnershipStore.getKey(ShardId.of(readShard().record()));
   }
 
   @AfterEach
@@ -71,13 +76,35 @@ class PreparedClaimTest {
     assertThat(queryNewNode().getReply().getVersion()).isEqualTo(2);
   }
 
+  /** The recovery ends within the retention of a preparation, or only after its cancellation. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void leavesNoRecordThatNamesSuccessorAfterItsDrain(int recoverySeconds) {
+    String resultPrefix = "records/" + owner.getIncarnation();
+    for (TestNode peer : peers) {
+      peer.delayStoreRequests(
+          Duration.ofSeconds(recoverySeconds),
+          request -> request instanceof StoreRequest.Create create && create.key().startsWith(resultPrefix));
+    }
+    owner.kill();
+    while (!readRecord().getSuccessorClaims()) {
+      environment.loop.runFor(Duration.ofMillis(20));
+    }
+    TestNode successor = findPeer(readRecord().getSuccessor()).orElseThrow();
+
+    environment.loop.awaitResult(successor.node.drain());
+
+    assertThat(OwnershipStore.listLogOwners(readRecord())).doesNotContain(successor.getIncarnation());
+    fleet.runSeconds(10);
+    assertThat(successor.sendRequest(buildQuery(cellId)).getReply().getVersion()).isEqualTo(1);
+  }
+
   @Test
   void reportsPutBackOfUnpreparedRecord() {
-    String key = OwnershipStore.getKey(ShardId.of(readShard().record()));
-    ByteString unprepared = environment.store.objects.get(key);
+    ByteString unprepared = environment.store.objects.get(recordKey);
     crashOwnerAndWrite();
     peers.forEach(TestNode::kill);
-    environment.store.objects.put(key, unprepared);
+    environment.store.objects.put(recordKey, unprepared);
 
     assertThat(queryNewNode().getError().getKind()).isEqualTo(ErrorKind.DATA_CORRUPT);
   }
@@ -163,6 +190,12 @@ class PreparedClaimTest {
 
   private CellId getCellId() {
     return new CellId(CellId.computeHash("type", cellId), "type", cellId);
+  }
+
+  /** Takes no virtual time. */
+  private OwnershipRecord readRecord() {
+    return Frames.decode(
+        recordKey, requireNonNull(environment.store.objects.get(recordKey)), OwnershipRecord.parser());
   }
 
   private BucketReader.StoredShard readShard() {
