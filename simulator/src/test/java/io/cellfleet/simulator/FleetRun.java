@@ -34,12 +34,16 @@ final class FleetRun {
   }
 
   FleetRun(long seed, NodeFactory nodeFactory) {
+    this(seed, nodeFactory, FLEET_SIZE);
+  }
+
+  FleetRun(long seed, NodeFactory nodeFactory, int nodeCount) {
     TraceAppender.disableLogging();
     var load = new Scenario.Load(400, 4, 64, 20 * Nanos.MILLISECOND, 4, 0.5, 0);
     var scenario =
         new Scenario(
-            FLEET_SIZE,
-            FLEET_SIZE,
+            nodeCount,
+            nodeCount,
             Tuning.DEFAULT,
             256 << 20,
             Duration.ofMillis(2),
@@ -61,7 +65,7 @@ final class FleetRun {
     var cell = new TestCell();
     fleet = new Fleet(world, scenario, nodeFactory, cell::execute, List.of());
     clients = new Clients(world, scenario, fleet, cell, List.of());
-    for (int index = 0; index < FLEET_SIZE; index++) {
+    for (int index = 0; index < nodeCount; index++) {
       fleet.addNode();
     }
     queue.runFor(20 * Nanos.SECOND);

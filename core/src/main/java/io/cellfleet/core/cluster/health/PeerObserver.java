@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  * Answers heartbeats, and observes a peer on request by sending it some.
  *
  * <p>An observer blames the peer only if it had no trouble itself (Lifeguard, arXiv 1707.00788):
- * its timers ran on time and, if the peer reports a silent store, the store answered the observer.
- * A node whose lease is retired is no member, so it must not complete a majority.
+ * its timers ran on time and, if the peer reports a silent store, the store answered the observer,
+ * and has recently failed none of its requests. A node whose lease is retired is no member, so it
+ * must not complete a majority.
  */
 public final class PeerObserver {
   public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(50);
@@ -64,6 +65,11 @@ public final class PeerObserver {
   /** Calls {@code listener} with each observed peer that has missed two heartbeats. */
   public void addSuspicionListener(Consumer<Member> listener) {
     suspicionListeners.add(listener);
+  }
+
+  /** Returns whether the store has failed a request of this node within the last few seconds. */
+  public boolean hasRecentStoreFailure() {
+    return store.hasRecentFailure();
   }
 
   /** Returns when this node last received a heartbeat, or an answer to one. */
@@ -155,7 +161,7 @@ public final class PeerObserver {
             !scope.hasElapsed(startNanos, OBSERVATION_TIMEOUT)
                 && !eventLoop.isOverloaded()
                 && !lease.isRetired()
-                && (storeProbe == null || storeProbe.getNow(false));
+                && (storeProbe == null || (storeProbe.getNow(false) && !store.hasRecentFailure()));
         result.complete(conclusive ? Observation.UNRESPONSIVE : Observation.INCONCLUSIVE);
       } else if (!result.isDone()) {
         if (count == HEARTBEAT_COUNT - 2) {

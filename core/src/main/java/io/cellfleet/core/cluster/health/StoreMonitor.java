@@ -24,11 +24,15 @@ public final class StoreMonitor implements ObjectStore {
    */
   private static final Duration MAX_PROBING_DURATION = Duration.ofSeconds(1);
 
+  /** A node makes about ten requests in this time, of which a partial outage fails some. */
+  private static final Duration FAILURE_MEMORY = Duration.ofSeconds(5);
+
   private final TaskScope scope;
   private final ObjectStore store;
   private final StoreRequest probe;
   private int inFlightCount;
   private long waitStartNanos;
+  private long failureNanos;
   private boolean waiting;
   private boolean checkScheduled;
 
@@ -54,6 +58,8 @@ public final class StoreMonitor implements ObjectStore {
           if (isAnswer(response)) {
             waiting = inFlightCount > 0;
             waitStartNanos = scope.readNanos();
+          } else {
+            failureNanos = scope.readNanos();
           }
           return response;
         });
@@ -64,6 +70,11 @@ public final class StoreMonitor implements ObjectStore {
     return waiting
         && scope.hasElapsed(waitStartNanos, OVERDUE_AGE)
         && !scope.hasElapsed(waitStartNanos, MAX_PROBING_DURATION);
+  }
+
+  /** Returns whether a recent request of this node has failed or timed out. */
+  boolean hasRecentFailure() {
+    return !scope.hasElapsed(failureNanos, FAILURE_MEMORY);
   }
 
   /** Returns whether the store answers one request before it is overdue. */

@@ -38,8 +38,11 @@ final class LinkMonitor {
   /** A peer that resumes from a pause answers on both paths within this time. */
   private static final Duration SWITCH_DELAY = Duration.ofMillis(100);
 
-  /** Most peers that fail are fenced within this time, and then need no relay. */
-  private static final Duration RELAY_SEARCH_INTERVAL = Duration.ofSeconds(1);
+  /** Both relays of a search may have lost the peer too, as between two zones. */
+  private static final Duration MIN_SEARCH_INTERVAL = Duration.ofMillis(125);
+
+  private static final int MAX_SEARCH_DOUBLINGS = 3;
+  private static final int MAX_FAST_SEARCH_LINK_COUNT = 32;
 
   /** If more links than this have failed, refused connections mean crashes and not a firewall. */
   private static final int MAX_REFUSING_LINK_COUNT = 16;
@@ -57,6 +60,7 @@ final class LinkMonitor {
     boolean probing;
     long probeNanos;
     long searchNanos;
+    int searchCount;
   }
 
   private final TaskScope scope;
@@ -171,15 +175,29 @@ final class LinkMonitor {
     }
     if (member.isResponsive()) {
       repair.searchNanos = 0;
+      repair.searchCount = 0;
     } else if (!member.foreign
         && !(member.isGone() && repairs.size() > MAX_REFUSING_LINK_COUNT)
-        && scope.hasElapsed(repair.searchNanos, membership.scaleInterval(RELAY_SEARCH_INTERVAL))) {
+        && scope.hasElapsed(repair.searchNanos, computeSearchInterval(repair))) {
+      repair.searchCount++;
       repair.searchNanos = scope.readNanos();
       selectRelays(member).forEach(relay -> tryRelay(member, relay));
     }
   }
 
-  /** Each node has other successors, so the relays of a fleet's broken links differ. */
+  /** Many failed links mean failed peers, which are soon fenced, and need no relay. */
+  private Duration computeSearchInterval(Repair repair) {
+    int doublingCount =
+        repairs.size() > MAX_FAST_SEARCH_LINK_COUNT
+            ? MAX_SEARCH_DOUBLINGS
+            : Math.clamp(repair.searchCount - 1, 0, MAX_SEARCH_DOUBLINGS);
+    return membership.scaleInterval(MIN_SEARCH_INTERVAL.multipliedBy(1L << doublingCount));
+  }
+
+  /**
+   * Each node has other successors, so the relays of a fleet's broken links differ. The relay that
+   * {@code target} uses for this node comes first, because it may be the only one that reaches it.
+   */
   private List<Member> selectRelays(Member target) {
     List<Member> candidates =
         membership
@@ -188,6 +206,13 @@ final class LinkMonitor {
             .limit(RELAY_CANDIDATE_COUNT)
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(candidates, scope.getRandom());
+    Member reverseRelay = membership.findMember(target.getStatus().getRelay());
+    if (reverseRelay != null
+        && PeerRelay.canRelay(reverseRelay)
+        && !reverseRelay.equals(target.link.getRelay())) {
+      candidates.remove(reverseRelay);
+      candidates.addFirst(reverseRelay);
+    }
     return candidates.subList(0, Math.min(candidates.size(), RELAY_ATTEMPT_COUNT));
   }
 

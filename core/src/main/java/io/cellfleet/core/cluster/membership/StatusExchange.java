@@ -226,9 +226,14 @@ public final class StatusExchange {
   }
 
   private static NodeStatus addressStatus(NodeStatus status, @Nullable Member receiver) {
-    return receiver == null || receiver.isDirectlyReachable()
-        ? status
-        : status.toBuilder().setReceiverUnreachable(true).build();
+    if (receiver == null || receiver.isDirectlyReachable()) {
+      return status;
+    }
+    Member relay = receiver.link.getRelay();
+    return status.toBuilder()
+        .setReceiverUnreachable(true)
+        .setRelay(relay == null ? "" : relay.getIncarnation())
+        .build();
   }
 
   private void sendHeartbeat() {

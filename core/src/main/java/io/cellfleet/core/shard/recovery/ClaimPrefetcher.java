@@ -41,7 +41,8 @@ final class ClaimPrefetcher {
 
   private static final long NEWEST_LAYER_BYTES = 4 << 20;
 
-  private record PrefetchedRecord(String owner, CompletableFuture<ClaimBasis> basis, boolean preparing) {}
+  private record PrefetchedRecord(
+      String owner, CompletableFuture<ClaimBasis> basis, boolean preparing) {}
 
   private final TaskScope scope;
   private final ClaimPreparer preparer;
@@ -115,7 +116,12 @@ final class ClaimPrefetcher {
       listLikelyClaims(suspect)
           .forEach(shard -> {
             if (!records.containsKey(shard)) {
-              retainRecord(shard, new PrefetchedRecord(suspect.getIncarnation(), preparer.readRecord(shard), /* preparing= */ false));
+              retainRecord(
+                  shard,
+                  new PrefetchedRecord(
+                      suspect.getIncarnation(),
+                      preparer.readRecord(shard),
+                      /* preparing= */ false));
             }
           });
     }

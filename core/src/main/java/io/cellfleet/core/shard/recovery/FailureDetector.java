@@ -51,6 +51,9 @@ public final class FailureDetector {
    */
   private static final Duration CONGESTED_TTL = LeaseKeeper.TTL.multipliedBy(2);
 
+  /** While the store loses requests, several renewals of a healthy node can time out in a row. */
+  private static final Duration PARTIAL_OUTAGE_TTL = LeaseKeeper.TTL.multipliedBy(5);
+
   /** One missed renewal confirms that a process is gone, if no other node can. */
   private static final Duration GONE_TTL = Duration.ofMillis(1_500);
 
@@ -372,6 +375,9 @@ public final class FailureDetector {
   private Duration computeExpiryDelay(Member suspect) {
     if (suspect.isGone()) {
       return bucket.isCongested() ? LeaseKeeper.TTL : GONE_TTL;
+    }
+    if (suspect.isResponsive() && observer.hasRecentStoreFailure()) {
+      return PARTIAL_OUTAGE_TTL;
     }
     if (!bucket.isCongested()) {
       return LeaseKeeper.TTL;

@@ -84,7 +84,9 @@ class PreparedClaimTest {
     for (TestNode peer : peers) {
       peer.delayStoreRequests(
           Duration.ofSeconds(recoverySeconds),
-          request -> request instanceof StoreRequest.Create create && create.key().startsWith(resultPrefix));
+          request ->
+              request instanceof StoreRequest.Create create
+                  && create.key().startsWith(resultPrefix));
     }
     owner.kill();
     while (!readRecord().getSuccessorClaims()) {
@@ -94,7 +96,8 @@ class PreparedClaimTest {
 
     environment.loop.awaitResult(successor.node.drain());
 
-    assertThat(OwnershipStore.listLogOwners(readRecord())).doesNotContain(successor.getIncarnation());
+    assertThat(OwnershipStore.listLogOwners(readRecord()))
+        .doesNotContain(successor.getIncarnation());
     fleet.runSeconds(10);
     assertThat(successor.sendRequest(buildQuery(cellId)).getReply().getVersion()).isEqualTo(1);
   }
@@ -195,7 +198,9 @@ class PreparedClaimTest {
   /** Takes no virtual time. */
   private OwnershipRecord readRecord() {
     return Frames.decode(
-        recordKey, requireNonNull(environment.store.objects.get(recordKey)), OwnershipRecord.parser());
+        recordKey,
+        requireNonNull(environment.store.objects.get(recordKey)),
+        OwnershipRecord.parser());
   }
 
   private BucketReader.StoredShard readShard() {
