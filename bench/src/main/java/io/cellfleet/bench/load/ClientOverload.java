@@ -22,7 +22,7 @@ import java.util.concurrent.locks.LockSupport;
 public final class ClientOverload {
   private static final long SECOND_NANOS = 1_000_000_000;
   private static final int CELL_COUNT = 9_000;
-  private static final int CLOSED_LOOP_CALLS_PER_NODE = 500;
+  private static final int CLOSED_LOOP_CALLS_PER_NODE = 1_000;
   private static final int OVERLOAD_START_SECOND = 5;
   private static final int OVERLOAD_END_SECOND = 15;
   private static final int END_SECOND = 45;

@@ -72,9 +72,29 @@ class SharedUploadTest {
         .allMatch(response -> response.isDone() && response.resultNow().hasReply());
   }
 
-  /** At some of these times, the lease needs only a part of an object's changes. */
+  @Test
+  void keepsObjectWhileCheckpointsCoverOnlySomeOfItsChanges() {
+    sendWrites(200);
+    fleet.environment.loop.runFor(Duration.ofMillis(400));
+    // The last two share an object. Only the quiet cell gets no checkpoint before the crash.
+    for (String id : List.of("warm", "hot", "quiet")) {
+      sendWrite(id);
+      fleet.environment.loop.runFor(Duration.ofMillis(10));
+    }
+    for (int index = 0; index < 200; index++) {
+      sendWrite(index % 2 == 0 ? "warm" : "hot");
+    }
+    fleet.runSeconds(15);
+    owner.kill();
+
+    TestNode successor = fleet.startNode("successor");
+    fleet.runSeconds(10);
+
+    assertThat(successor.sendRequest(buildQuery("quiet")).getReply().getVersion()).isEqualTo(1);
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {600, 830, 1_060, 1_290})
+  @ValueSource(ints = {600, 830})
   void recoversAcknowledgedWritesAfterCrash(int writeCount) {
     sendWrites(writeCount);
     owner.kill();
@@ -106,9 +126,15 @@ class SharedUploadTest {
         .noneMatch(key -> key.startsWith("records/"));
   }
 
+  /** All cells belong to one tenant. */
+  private void sendWrite(String id) {
+    responses.add(
+        owner.node.handleClientRequest(buildWrite(id, WRITE_BYTES).setTenantHash(1).build()));
+  }
+
   private void sendWrites(int count) {
     for (int index = 0; index < count; index++) {
-      responses.add(owner.node.handleClientRequest(buildWrite("hot", WRITE_BYTES).build()));
+      sendWrite("hot");
       fleet.environment.loop.runFor(Duration.ofNanos(2_500_000));
     }
   }
