@@ -37,6 +37,7 @@ class BenchCommandIT {
         "--rate=100",
         "--dormant-cells=3000",
         "--dormant-rate=2",
+        "--seed-keys=true",
         "--new-cell-rate=1",
         "--checkout-rate=5",
         "--subscriptions=20",

@@ -51,6 +51,27 @@ class RunStatisticsTest {
   }
 
   @Test
+  void reportsHotCellOfSaleApart() {
+    var statistics = new RunStatistics(new EventLog(events));
+    var refusal = new AttemptRecord("entry", 2_100_000, 2_200_000, 429, null, "overloaded", null);
+    statistics.addCell(List.of(createWrite(2_000, createSuccess(2_100, "a", 1))));
+    statistics.addCell(
+        List.of(
+            new Operation(
+                "inventory/hot",
+                "addStock",
+                "key",
+                Json.createObject(),
+                Operation.Origin.LOAD,
+                2_000_000,
+                List.of(refusal, createSuccess(2_900, "a", 1)))));
+    StepReport.Requests requests = statistics.summarizeSteps().getFirst().requests();
+    assertThat(requests.writes().maxMs()).isCloseTo(100, withinPercentage(0.1));
+    assertThat(requests.hotCellWrites().maxMs()).isCloseTo(900, withinPercentage(0.1));
+    assertThat(requests.refusals()).isEqualTo(Map.of("hot cell: 429 overloaded", 1L));
+  }
+
+  @Test
   void omitsStoreFiguresOfStepInWhichCounterDecreased() {
     assertThat(summarizeStore(150, 100)).isNotNull();
     assertThat(summarizeStore(50, 150)).isNull();
