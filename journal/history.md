@@ -68,7 +68,19 @@ The sink asks the nodes in turn, so it meets each paused one. With three nodes, 
 ### The cost to a deploy
 
 `simulator/scale --nodes 6 --rate 500 --cells 1000 --max-unavailable 1 --phases deploy`, with seeds 1 to 3, gave a write p99.9 of 92, 91 and 92 ms without history, and 93, 93 and 92 ms with it.
-The last node had restarted after 46 s and 48-51 s. That shows no CPU cost. The cost at 30,000 requests/s has not been measured.
+The last node had restarted after 46 s and 48-51 s. The simulator does not model CPU time.
+
+`bench --workload tenth --scenario warmup:15s,deploy` ran alternately without and with `--check-feed` on a 32-core VM. One further run with history reached the time limit of 200 s, and gave no figures.
+
+| | History off | On, with one consumer |
+| --- | --- | --- |
+| Write p99.9 | 95.3, 95.9 and 102.0 ms | 101.4 and 94.7 ms |
+| The deploy's duration | 38.9-39.8 s | 43.1 and 44.9 s |
+| The feed's delay in the deploy, p99 | | **84 and 102 s**, with no violation in 330,684 changes |
+
+That delay misses the target of 5 s. It was highest in the warm-up and then fell, so the consumer was probably still reading the preload, about 400 MB, at roughly 3 MB/s. That was not traced.
+A page takes at least five round trips in sequence, ends at 2 to 4 MiB, and rereads all chunks of a larger epoch. A cursor that divides an epoch by chunk instead of by hash would avoid the rereading.
+The delay of a consumer that has caught up was measured only at 300 requests/s, and the cost at 30,000 requests/s not at all.
 
 ## Independent check
 
@@ -98,6 +110,6 @@ A model that had not written the code read it against the manual, and forced the
 ## Limits
 
 - Every node holds 8 bytes for each file of each snapshot, outside the memory plan: about 24 MB at 1 TB.
-- An epoch above a page's 4 MiB is read again for each page, so one consumer falls behind above roughly 20 MB of changes a second. This is an estimate.
+- An epoch above a page's 4 MiB is read again for each page, so one consumer falls behind a bulk load. The first estimate of its limit, 20 MB a second, appears to be several times too high.
 - A cut holds the changes since its snapshot in memory, merged by cell, and 24 bytes for each idempotency key.
 - If the store's time and most wall clocks jump forward together, the epoch stays ahead. It then advances once in 2.5 s until the time has caught up, and `--at` is refused for that period.
