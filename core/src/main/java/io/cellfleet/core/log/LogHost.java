@@ -71,6 +71,12 @@ public final class LogHost {
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(6);
 
   /**
+   * Caps that timeout in a large fleet, above its longest roll-up interval. One batch that a client
+   * has sent to its standby holds the log's floor for this long.
+   */
+  private static final Duration MAX_RELEASE_TIMEOUT = Duration.ofSeconds(10);
+
+  /**
    * A shared log is stopped, and so replaced, if a record stays unreleased for this long. Every
    * segment lists the {@code cover_slots} above the floor, and that list grows until the floor
    * advances.
@@ -276,7 +282,8 @@ public final class LogHost {
 
   private CompletableFuture<Void> releaseLaggingClients(HostedLog log) {
     return Futures.runAll(
-            log.listLaggingClients(membership.scaleInterval(RELEASE_TIMEOUT)),
+            log.listLaggingClients(
+                Comparators.min(membership.scaleInterval(RELEASE_TIMEOUT), MAX_RELEASE_TIMEOUT)),
             client ->
                 CorruptObjectException.handleWith(
                     leases
