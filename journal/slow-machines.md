@@ -35,6 +35,12 @@ burst of under 20 s. A machine that is really slow keeps them 20 s longer.
 Not comparing a writer with its peers at all was rejected: a writer with a slow link would then keep the role, and delay every commit. **The change has not run on
 real machines,** and the log of that run does not say how many of the 882 shards left writers.
 
+## When all nodes slow down at once
+
+When the load rose on a shared machine, all 15 nodes of a fleet flagged themselves within 2 s, at 8-22 ms against their peers' 3-8. A node's own
+statistic follows its timer lag within seconds, but it was compared with the median of 15 s of reports. The flags moved the writer's role and 21 shards, while
+CPU time was short. The median of the last five reports now counts too, if it is higher.
+
 ## Why a slow node stays ready
 
 As an entry node it still delays its share of a plain client's requests, so evacuation removes only about half of its tail.

@@ -27,6 +27,9 @@ final class SlownessDetector {
   /** About 15 s of heartbeats, which outlasts the bursts of noise on a shared host. */
   private static final int ROUND_TRIP_COUNT = 60;
 
+  /** Slowness of the whole fleet must show in the peers' statistic as soon as in this node's. */
+  private static final int RECENT_PEER_COUNT = 5;
+
   private static final int LAG_COUNT = 20;
   private static final int OUTLIER_COUNT = 3;
 
@@ -48,6 +51,7 @@ final class SlownessDetector {
   private final long startNanos;
   private final Queue<Long> ownSamples = EvictingQueue.create(ROUND_TRIP_COUNT);
   private final Queue<Long> peerRoundTrips = EvictingQueue.create(ROUND_TRIP_COUNT);
+  private final Queue<Long> recentPeerRoundTrips = EvictingQueue.create(RECENT_PEER_COUNT);
   private final Queue<Long> timerLags = EvictingQueue.create(LAG_COUNT);
   private Duration slowPeriod = MIN_SLOW_PERIOD;
   private long roundTripNanos;
@@ -92,9 +96,14 @@ final class SlownessDetector {
   void recordHeartbeat(long elapsedNanos, long peerRoundTripNanos) {
     ownSamples.add(Math.max(0, elapsedNanos));
     peerRoundTrips.add(peerRoundTripNanos);
+    recentPeerRoundTrips.add(peerRoundTripNanos);
     roundTripNanos =
         (long) Quantiles.quartiles().index(1).compute(ownSamples) + computeMeanLagNanos();
-    long typicalNanos = (long) Quantiles.median().compute(peerRoundTrips);
+    long typicalNanos =
+        (long)
+            Math.max(
+                Quantiles.median().compute(peerRoundTrips),
+                Quantiles.median().compute(recentPeerRoundTrips));
     boolean exceedsPeers =
         scope.hasElapsed(startNanos, MIN_AGE)
             && typicalNanos > 0

@@ -72,6 +72,17 @@ class SlownessDetectorTest {
   }
 
   @Test
+  void ignoresLagThatRisesOnAllNodesAtOnce() {
+    recordHeartbeats(30, 3_000, 3_000);
+    for (int index = 0; index < 60; index++) {
+      long peerNanos = detector.getRoundTripNanos();
+      detector.recordTimerLag(index < 20 ? 0 : 15_000_000);
+      detector.recordHeartbeat(3_000_000, peerNanos);
+    }
+    assertThat(detector.isSlow()).isFalse();
+  }
+
+  @Test
   void ignoresOneLongRoundTrip() {
     recordHeartbeats(30, 3_000, 3_000);
     detector.recordHeartbeat(500_000_000, 3_000_000);
