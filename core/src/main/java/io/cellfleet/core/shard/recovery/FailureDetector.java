@@ -3,6 +3,7 @@ package io.cellfleet.core.shard.recovery;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.base.lifecycle.Lifecycle;
 import io.cellfleet.core.base.time.DualClockTimer;
 import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.cluster.ClusterSubsystem;
@@ -26,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /**
  * Polls the lease of each peer that does not answer or renew, until it does again or has been
@@ -120,7 +120,7 @@ public final class FailureDetector {
   private final PeerObserver observer;
   private final QuorumMonitor quorum;
   private final StatusExchange statuses;
-  private final BooleanSupplier ready;
+  private final Lifecycle lifecycle;
   private final LogRecovery recovery;
   private final RecoveryFailures failures;
   private final Map<String, Watch> watches = new LinkedHashMap<>();
@@ -133,7 +133,7 @@ public final class FailureDetector {
       LeaseKeeper ownLease,
       ClusterSubsystem cluster,
       LogRecovery recovery,
-      BooleanSupplier ready) {
+      Lifecycle lifecycle) {
     this.scope = scope;
     this.clock = clock;
     this.bucket = bucket;
@@ -142,7 +142,7 @@ public final class FailureDetector {
     this.observer = cluster.observer;
     this.quorum = cluster.quorum;
     this.statuses = cluster.statuses;
-    this.ready = ready;
+    this.lifecycle = lifecycle;
     this.recovery = recovery;
     this.failures = cluster.recoveryFailures;
     membership.addListener(incarnation -> {
@@ -265,6 +265,7 @@ public final class FailureDetector {
     boolean deferred =
         pollCount >= MAX_CONCURRENT_POLLS
             || isRecoveredByPeer(watch)
+            || delaysRetirement(watch)
             || (suspect != null && suspect.isGone() && recovery.isSaturated());
     CompletableFuture<Void> poll = due && !deferred ? pollLease(watch) : completedFuture(null);
     scope.spawn(
@@ -275,6 +276,11 @@ public final class FailureDetector {
                         ? POLL_INTERVAL
                         : membership.scaleInterval(POLL_INTERVAL)),
                 () -> pollIfDue(watch))));
+  }
+
+  /** A node retires only between recoveries, and the attempts of several that fail can overlap. */
+  private boolean delaysRetirement(Watch watch) {
+    return lifecycle.isRetiring() && failures.hasOwnFailure(watch.incarnation);
   }
 
   /**
@@ -342,7 +348,7 @@ public final class FailureDetector {
         && !suspect.isResponsive()
         && lease.value().getCutOff()
         && watch.renewedWhileSilent
-        && ready.getAsBoolean()) {
+        && lifecycle.isReady()) {
       return fenceCutOffPeer(suspect, lease);
     }
     return switch (lease.value().getState()) {

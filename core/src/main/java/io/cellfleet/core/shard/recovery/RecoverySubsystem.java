@@ -64,7 +64,7 @@ public final class RecoverySubsystem {
 
     detector =
         new FailureDetector(
-            scope, clock, storage.bucket, storage.lease, cluster, logRecovery, lifecycle::isReady);
+            scope, clock, storage.bucket, storage.lease, cluster, logRecovery, lifecycle);
     var prefetcher =
         new ClaimPrefetcher(
             scope,
