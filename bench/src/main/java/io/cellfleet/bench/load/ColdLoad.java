@@ -36,7 +36,7 @@ public final class ColdLoad implements AutoCloseable {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(12);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(90);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-  private static final int READ_BACK_CONCURRENCY = 32;
+  private static final int READ_BACK_CONCURRENCY = 96;
   private static final int MAX_LISTED_FAILURES = 5;
 
   private final ColdWorkload workload;
