@@ -27,6 +27,7 @@ Each mark therefore names the latest slot that had started, with its last index.
 | --- | --- | --- |
 | Every other segment is truncated, or deleted | `data_corrupt` | Recovered |
 | All segments of the last write are truncated or deleted | `data_corrupt` | Recovered from the marks |
+| The newest segments of a busy log are deleted, with one that a mark names | `data_corrupt` | The same, since [its writer may be beyond the seals](bugs/damage/repair-beside-paused-writer.md) |
 | 80 consecutive segments | `data_corrupt` | The same |
 | The last segments are truncated, and the marks are put back | `data_corrupt` | The same |
 

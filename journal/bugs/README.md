@@ -8,6 +8,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Deleted or rolled-back objects gave older state](damage/deleted-log-tail.md)
 - [An earlier version of a lease or ownership record lost writes without an error](damage/earlier-version.md)
 - [A drain dropped writes after the repair of an ownership record](damage/handoff-conflict.md)
+- [A paused writer passed the seals of a repaired log](damage/repair-beside-paused-writer.md)
 - [An earlier lease let a paused former owner serve stale reads](damage/revived-owner.md)
 - [The repair of an earlier lease lost writes](damage/sweep-of-earlier-lease.md)
 - [A node on a synchronized copy joined the original fleet](damage/synchronized-bucket.md)

@@ -1,5 +1,6 @@
 package io.cellfleet.core.storage.segment;
 
+import static io.cellfleet.core.storage.segment.MarkReader.findMaximum;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.base.async.Futures;
@@ -23,7 +24,10 @@ import java.util.stream.LongStream;
  *
  * <p>Invariant: the log counts as complete only if the indexes of the batches that were read have
  * no gap, and an intact object states the index at which the last slot ends. The content then
- * includes that of the undamaged log, whatever else has been put back.
+ * includes that of the undamaged log up to that slot, whatever else has been put back.
+ *
+ * <p>If the newest segments were deleted, a paused writer may be beyond the seals, or may still
+ * acknowledge what only those segments held. Such a log is complete only if it was idle.
  */
 final class LogRepairer {
   /** How many neighbors are read at a time. */
@@ -32,11 +36,17 @@ final class LogRepairer {
   private final LogDescriptor log;
   private final SlotReader slots;
   private final Extent extent;
+  private final long storedSlot;
   private final List<LogMark> marks;
   private final Map<Long, CompletableFuture<Optional<Segment>>> intactSegments = new HashMap<>();
 
-  /** {@code marks} were read after the log was sealed. */
-  LogRepairer(LogDescriptor log, SlotReader slots, Extent extent, List<LogMark> marks) {
+  /**
+   * @param storedSlot the highest slot that has a segment, intact or damaged
+   * @param marks read after the log was sealed above {@code extent}
+   */
+  LogRepairer(
+      LogDescriptor log, SlotReader slots, Extent extent, long storedSlot, List<LogMark> marks) {
+    this.storedSlot = storedSlot;
     this.log = log;
     this.slots = slots;
     this.extent = extent;
@@ -69,9 +79,17 @@ final class LogRepairer {
                           .min(Comparator.naturalOrder()))
                   .orElse(0L);
           return lastIndex > 0
-              && marks.stream().allMatch(mark -> mark.getSlot() <= extent.lastSlot())
+              && (findMaximum(marks, LogMark::getSlot) <= storedSlot || wasIdle())
               && slots.getContent().hasAllBatches(written.getFloorBatchIndex() + 1, lastIndex);
         });
+  }
+
+  /** Returns whether the newest mark found every batch confirmed, and no slot beyond the extent. */
+  private boolean wasIdle() {
+    return findMaximum(marks, LogMark::getStartedSlot) <= extent.lastSlot()
+        && findMaximum(
+                marks, mark -> Math.max(mark.getLastBatchIndex(), mark.getStartedBatchIndex()))
+            < findMaximum(marks, LogMark::getFirstBatchIndex);
   }
 
   private CompletableFuture<?> readSlotOrNeighbors(long slot) {

@@ -1,5 +1,6 @@
 package io.cellfleet.core.storage.segment;
 
+import static io.cellfleet.core.storage.segment.MarkReader.findMaximum;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -162,23 +163,29 @@ public final class LogSealer {
         .thenApply(_ -> slots.getContent());
   }
 
-  /** Seals above the damaged slots, and above the deleted ones that a mark names. */
+  /**
+   * Seals above the damaged slots. If the newest slots were deleted, seals above the latest one
+   * that a mark shows as started.
+   */
   private CompletableFuture<LogRepairer> sealDamagedLog(
       Supplier<CompletableFuture<List<LogMark>>> readMarks) {
     return sealPastDamage()
-        .thenCompose(extent ->
+        .thenCompose(stored ->
             readMarks
                 .get()
-                .thenCompose(earlyMarks -> {
-                  long markedSlot = earlyMarks.stream().mapToLong(LogMark::getSlot).max().orElse(0);
-                  return markedSlot > extent.lastSlot()
-                      ? sealAfter(markedSlot, 1)
-                      : completedFuture(extent);
-                }))
-        .thenCompose(extent ->
-            readMarks
-                .get()
-                .thenApply(finalMarks -> new LogRepairer(log, slots, extent, finalMarks)));
+                .thenCompose(earlyMarks ->
+                    findMaximum(earlyMarks, LogMark::getSlot) > stored.lastSlot()
+                        ? sealAfter(
+                            findMaximum(
+                                earlyMarks,
+                                mark -> Math.max(mark.getSlot(), mark.getStartedSlot())),
+                            1)
+                        : completedFuture(stored))
+                .thenCompose(extent ->
+                    readMarks
+                        .get()
+                        .thenApply(finalMarks ->
+                            new LogRepairer(log, slots, extent, stored.lastSlot(), finalMarks))));
   }
 
   /** Seals the log, so that no owner can get a further record confirmed in it. */
@@ -290,9 +297,12 @@ public final class LogSealer {
                   // stops it when it reaches that slot.
                   long distantSlot =
                       Math.max(lastSlot, written.getFloorSlot()) + 8L * round * log.getWindow();
+                  // MinIO omits a damaged segment from the listing.
+                  long occupiedSlot = lastSlot + sealed.lastIndexOf(false) + 1;
                   return createSeal(distantSlot)
                       .thenCompose(_ -> reader.findExtent(written.getFloorSlot()))
-                      .thenCompose(extent -> sealAfter(extent.lastSlot(), round + 1));
+                      .thenCompose(extent ->
+                          sealAfter(Math.max(extent.lastSlot(), occupiedSlot), round + 1));
                 }));
   }
 

@@ -14,6 +14,7 @@ import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 
 /** Reads a log's marks, which show how far it reaches and hold its newest batches. */
 final class MarkReader {
@@ -87,6 +88,11 @@ final class MarkReader {
                             && current.getEndMark() == written.getEndMark()
                         ? failedFuture(corruption)
                         : readMarks(current)));
+  }
+
+  /** Returns 0 if {@code marks} is empty. */
+  static long findMaximum(List<LogMark> marks, ToLongFunction<LogMark> field) {
+    return marks.stream().mapToLong(field).max().orElse(0);
   }
 
   private List<String> listKeys(WrittenLog written) {
