@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.PeerRequest;
+import io.cellfleet.core.proto.RequestPrincipal;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
@@ -94,6 +95,45 @@ class QueryCoalescingTest {
           .isEqualTo(encodeArgument(index));
     }
     assertThat(forwards).hasSizeLessThan(100);
+  }
+
+  @Test
+  void sharesNoResultBetweenPrincipals() {
+    List<RequestPrincipal> principals =
+        List.of(
+            RequestPrincipal.newBuilder().setSubject("alice").build(),
+            RequestPrincipal.newBuilder().setSubject("bob").build(),
+            RequestPrincipal.newBuilder().setSubject("bob").putAttributes("role", "admin").build());
+    fleet.cellMethod =
+        (request, _) ->
+            new ExecutionResult.Returned(request.getPrincipal().toByteString(), Map.of());
+
+    var responses =
+        sendRequests(300, index -> buildQuery(id).setPrincipal(principals.get(index % 3)));
+    fleet.runSeconds(1);
+
+    for (int index = 0; index < responses.size(); index++) {
+      assertThat(responses.get(index).resultNow().getReply().getBody())
+          .isEqualTo(principals.get(index % 3).toByteString());
+    }
+    assertThat(forwards).hasSizeLessThan(100);
+  }
+
+  @Test
+  void sharesNeitherExpiredDeadlineNorLongWait() {
+    ClientRequest query = ClientRequest.of(buildQuery(id).build());
+    var responses = sendRequests(100, _ -> buildQuery(id));
+
+    var expired = entry.node.handleClientRequest(query.withMaxDeadline(1), /* waitedNanos= */ 0);
+    responses.addAll(sendRequests(5, _ -> buildQuery(id)));
+    responseDelay = Duration.ofSeconds(1);
+    var late = entry.node.handleClientRequest(query, Duration.ofSeconds(7).toNanos());
+    responses.addAll(sendRequests(100, _ -> buildQuery(id)));
+    fleet.runSeconds(3);
+
+    assertThat(expired.resultNow().outcome().getError().getCode()).isEqualTo("request_expired");
+    assertThat(late.resultNow().outcome().getError().getCode()).isEqualTo("owner_unavailable");
+    assertThat(responses).allMatch(response -> response.resultNow().hasReply());
   }
 
   @Test
