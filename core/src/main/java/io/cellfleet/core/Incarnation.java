@@ -103,7 +103,8 @@ final class Incarnation {
             shardState,
             recovery,
             identity.getBucketLocation());
-    var placement = new PlacementSubsystem(context, storage, cluster, ownership, recovery, handoff);
+    var placement =
+        new PlacementSubsystem(context, storage, cluster, log, ownership, recovery, handoff);
     rollout =
         new RolloutSubsystem(
             context, initialLease, cluster, ownership, activity, log, shardState, recovery);

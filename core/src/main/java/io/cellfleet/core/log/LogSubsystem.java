@@ -30,6 +30,9 @@ public final class LogSubsystem {
   public final CommitLog commitLog;
   public final LogBarrier barrier;
   public final SealedLogs sealedLogs;
+  private final WriterLoad writerLoad;
+  private final LeaseKeeper lease;
+  private final Membership membership;
 
   /**
    * {@code firstUncheckpointedSequence} returns the first record that no checkpoint covers.
@@ -44,8 +47,9 @@ public final class LogSubsystem {
     Lifecycle lifecycle = context.lifecycle();
     Counters counters = context.counters();
     Bucket bucket = storage.bucket;
-    LeaseKeeper lease = storage.lease;
-    Membership membership = cluster.membership;
+    lease = storage.lease;
+    membership = cluster.membership;
+    writerLoad = new WriterLoad(scope);
     archiver = new RecordArchiver(scope, storage, lifecycle::isJoined, this::awaitCommit);
     rollUps =
         new RollUpWriter(
@@ -87,9 +91,22 @@ public final class LogSubsystem {
 
     Registry registry = context.registry();
     addPeerHandlers(registry);
-    registry.addStatusFields(status -> status.setLogBytesPerSecond(selector.getBytesPerSecond()));
+    registry.addStatusFields(status ->
+        status.setLogBytesPerSecond(selector.getBytesPerSecond()).setBusyWriter(isBusyWriter()));
     registry.addGauge("uncommitted_bytes", commitLog::getPendingBytes);
     registry.addGauge("commit_lag_milliseconds", () -> commitLog.getCommitLag().toMillis());
+  }
+
+  /**
+   * Returns whether this node should own no shard because of its log. The only node of a version
+   * keeps its shards, since the rollout gate judges that version by their requests.
+   */
+  public boolean isBusyWriter() {
+    return writerLoad.isBusy()
+        && lease.isFleetFinalized()
+        && membership.getMembers().stream()
+            .anyMatch(peer ->
+                peer.getLease().getAppVersion().equals(lease.getPublishedLease().getAppVersion()));
   }
 
   private CompletableFuture<Void> awaitCommit(long sequence) {
@@ -103,8 +120,10 @@ public final class LogSubsystem {
             host.openSharedLog().thenApply(log -> log.map(response::setLog).orElse(response)));
     registry.addAsyncPeerHandler(
         BodyCase.APPEND,
-        (request, response, _) ->
-            host.appendRecords(request.getAppend()).thenApply(response::setAppend));
+        (request, response, _) -> {
+          writerLoad.recordCall();
+          return host.appendRecords(request.getAppend()).thenApply(response::setAppend);
+        });
     registry.addPeerHandler(
         BodyCase.FENCE_LOG_CLIENT,
         (request, response) ->

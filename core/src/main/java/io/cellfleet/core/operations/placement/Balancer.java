@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Evens out the nodes' shares of the hash space, for example after a node has joined, and empties a
- * node whose machine is slow.
+ * node whose machine is slow or that writes a busy log.
  *
  * <p>{@link PlacementPolicy} chooses the moves, and this class their time: it waits until the
  * imbalance has lasted, skips shards that have just moved, and pauses during a deploy.
@@ -103,7 +103,8 @@ final class Balancer {
         .planEvacuation(
             listMovableShards(/* ignoreCooldown= */ true),
             peers.stream().filter(mover::isAvailable).toList(),
-            PlacementPolicy.computeMeanShare(peers.size()));
+            PlacementPolicy.computeMeanShare(peers.size()))
+        .map(move -> new PlannedMove(move.shard(), move.target(), mover.getEvacuationTerms()));
   }
 
   private Optional<PlannedMove> planCanary(NodeLoad source, List<NodeLoad> peers) {

@@ -6,6 +6,7 @@ import io.cellfleet.core.base.lifecycle.IncarnationContext;
 import io.cellfleet.core.base.lifecycle.Lifecycle;
 import io.cellfleet.core.cluster.ClusterSubsystem;
 import io.cellfleet.core.cluster.membership.Membership;
+import io.cellfleet.core.log.LogSubsystem;
 import io.cellfleet.core.shard.handoff.HandoffSubsystem;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.OwnershipSubsystem;
@@ -21,6 +22,7 @@ public final class PlacementSubsystem {
       IncarnationContext context,
       StorageSubsystem storage,
       ClusterSubsystem cluster,
+      LogSubsystem log,
       OwnershipSubsystem ownership,
       RecoverySubsystem recovery,
       HandoffSubsystem handoff) {
@@ -38,6 +40,7 @@ public final class PlacementSubsystem {
             handoff.sender,
             storage.lease,
             cluster.statuses,
+            log::isBusyWriter,
             shards,
             config.tuning());
     drainer =

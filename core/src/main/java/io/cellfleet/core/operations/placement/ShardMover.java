@@ -9,7 +9,9 @@ import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.cluster.membership.StatusExchange;
 import io.cellfleet.core.operations.placement.PlacementPolicy.PlannedMove;
 import io.cellfleet.core.proto.Move;
+import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.shard.handoff.HandoffSender;
+import io.cellfleet.core.shard.handoff.HandoffTerms;
 import io.cellfleet.core.shard.memory.MemoryBudget;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.RouteTable;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -47,6 +50,7 @@ final class ShardMover {
   private final HandoffSender sender;
   private final LeaseKeeper lease;
   private final StatusExchange statuses;
+  private final BooleanSupplier busyWriter;
   private final OwnedShards shards;
   private final PlacementPolicy policy;
   private final Map<Shard, Member> targetsInFlight = new LinkedHashMap<>();
@@ -66,6 +70,7 @@ final class ShardMover {
       HandoffSender sender,
       LeaseKeeper lease,
       StatusExchange statuses,
+      BooleanSupplier busyWriter,
       OwnedShards shards,
       Tuning tuning) {
     this.scope = scope;
@@ -75,6 +80,7 @@ final class ShardMover {
     this.sender = sender;
     this.lease = lease;
     this.statuses = statuses;
+    this.busyWriter = busyWriter;
     this.shards = shards;
     this.policy = new PlacementPolicy(tuning.hotShardRequestRate());
   }
@@ -101,9 +107,25 @@ final class ShardMover {
         /* inboundMoveCount= */ 0);
   }
 
-  /** Returns whether this node is so slow that it should give all of its shards away. */
+  /**
+   * Returns whether this node should give all of its shards away, as a slow node or a busy writer.
+   */
   boolean isEvacuated() {
-    return statuses.isSlownessConfirmed() && listEvacuatedNodes().contains(lease.getIncarnation());
+    return requestsEvacuation() && listEvacuatedNodes().contains(lease.getIncarnation());
+  }
+
+  HandoffTerms getEvacuationTerms() {
+    return statuses.isSlownessConfirmed()
+        ? new HandoffTerms.Evacuation()
+        : new HandoffTerms.WriterEvacuation();
+  }
+
+  private boolean requestsEvacuation() {
+    return statuses.isSlownessConfirmed() || busyWriter.getAsBoolean();
+  }
+
+  private static boolean requestsEvacuation(NodeStatus status) {
+    return (status.getSlow() && !status.getSlownessUnconfirmed()) || status.getBusyWriter();
   }
 
   private List<String> listEvacuatedNodes() {
@@ -111,10 +133,9 @@ final class ShardMover {
     return PlacementPolicy.selectEvacuatedNodes(
         Stream.concat(
             peers.stream()
-                .filter(peer ->
-                    peer.getStatus().getSlow() && !peer.getStatus().getSlownessUnconfirmed())
+                .filter(peer -> requestsEvacuation(peer.getStatus()))
                 .map(Member::getIncarnation),
-            statuses.isSlownessConfirmed() ? Stream.of(lease.getIncarnation()) : Stream.empty()),
+            requestsEvacuation() ? Stream.of(lease.getIncarnation()) : Stream.empty()),
         1 + peers.size());
   }
 

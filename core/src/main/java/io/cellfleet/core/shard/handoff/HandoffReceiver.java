@@ -276,7 +276,11 @@ public final class HandoffReceiver {
         && keys.hasRoomFor(
             offer.getKeyFilterBytes(), /* urgent= */ terms instanceof HandoffTerms.Drain)
         && switch (terms) {
-          case HandoffTerms.Drain _, HandoffTerms.Offload _, HandoffTerms.Evacuation _ -> true;
+          case HandoffTerms.Drain _,
+              HandoffTerms.Offload _,
+              HandoffTerms.Evacuation _,
+              HandoffTerms.WriterEvacuation _ ->
+              true;
           // Require newShare < sourceShare, so that every move reduces the imbalance and moves
           // cannot cycle.
           case HandoffTerms.Balance balance ->

@@ -29,6 +29,14 @@ public sealed interface HandoffTerms {
     }
   }
 
+  /** The source writes a busy shared log. */
+  record WriterEvacuation() implements HandoffTerms {
+    @Override
+    public double maxTargetShare() {
+      return UNLIMITED_SHARE;
+    }
+  }
+
   /** Returns the share above which the target refuses. */
   double maxTargetShare();
 
@@ -38,6 +46,7 @@ public sealed interface HandoffTerms {
       case "balance" -> new Balance(offer.getSourceShare(), maxShare);
       case "hot_shard" -> new Offload();
       case "slow_node" -> new Evacuation();
+      case "log_writer" -> new WriterEvacuation();
       default -> new Drain(maxShare);
     };
   }
@@ -56,6 +65,7 @@ public sealed interface HandoffTerms {
       case Balance balance -> offer.setReason("balance").setSourceShare(balance.sourceShare());
       case Offload _ -> offer.setReason("hot_shard");
       case Evacuation _ -> offer.setReason("slow_node");
+      case WriterEvacuation _ -> offer.setReason("log_writer");
     };
   }
 }
