@@ -35,6 +35,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [One capacity weight and one placement policy](placement.md)
 - [Slow machines](slow-machines.md)
 - [Takeover in about a second](takeover.md)
+- [The failure of a log's writer](writer-takeover.md)
 - [One state machine per peer, and relays](liveness.md)
 - [A cold start under load](cold-start.md)
 - [Telling a bucket from its copy](fleet-identity.md)

@@ -60,7 +60,7 @@ alternating runs at ceed451f. Three figures there miss their targets:
 - An idle write's p50 is 79-87 ms against 85, from about 150 writes per run. Shorter gaps between its three PUTs would lower it at no cost; they are 11 ms because
   the pacer uses one interval for both purposes.
 - On the fast store a write takes 13 ms against 11. The pacer chose about 4.6 ms between segments there. I did not try a lower price.
-- After a kill, the slowest write took 1.7-1.9 s, against 1.0-1.7 s before. I did not trace why. A writer's recovery now reads 48 marks with their batches.
+- After a kill, the slowest write took 1.7-1.9 s, against 1.0-1.7 s before. [That was the writer's log](writer-takeover.md).
 
 ## A link that is too slow
 
