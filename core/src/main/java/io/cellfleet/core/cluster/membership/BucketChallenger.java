@@ -2,6 +2,7 @@ package io.cellfleet.core.cluster.membership;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.async.WeightedSemaphore;
 import io.cellfleet.core.proto.BucketChallenge;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * can be read can have been copied, so both nodes create one new key at the same time, each only if
  * it is absent. Two successes prove two buckets. One success can also mean that a copy was faster
  * than the difference between the two writes, so races repeat, with the winner delayed, until each
- * side has won at nearly the same delay.
+ * side has won at nearly the same delay. The first races run concurrently, and usually suffice.
  *
  * <p>Invariant: each of {@code tokens} is that of a node on this bucket. Proven peers share their
  * lowest token, so a node races with about one peer in its lifetime.
@@ -47,13 +48,20 @@ public final class BucketChallenger {
   /** A node that loses to a peer with this delay is too slow for any further race to show more. */
   private static final long MAX_DELAY_MILLIS = 1_600;
 
+  /** Ascending, in steps of {@link #DELAY_RESOLUTION_MILLIS}. */
+  private static final List<Long> FIRST_DELAYS_MILLIS =
+      List.of(-DELAY_RESOLUTION_MILLIS, 0L, DELAY_RESOLUTION_MILLIS);
+
+  /** The outcome of a race that exactly one side has won. */
+  private record RaceResult(boolean isWon, String peerToken) {}
+
   private final TaskScope scope;
   private final Bucket bucket;
   private final NavigableSet<String> tokens = new TreeSet<>();
 
   /**
-   * Runs one race at a time. A race adds its peer's token to {@code tokens}, and the waiting peers
-   * usually have the same token, so they then need no race.
+   * Races with one peer at a time. That adds the peer's token to {@code tokens}, and the waiting
+   * peers usually have the same token, so they then need no race.
    */
   private final WeightedSemaphore races = new WeightedSemaphore(1);
 
@@ -97,7 +105,10 @@ public final class BucketChallenger {
             peer.proven || scope.hasElapsed(startNanos, TIMEOUT)
                 ? completedFuture(peer.proven)
                 : compareTokens(
-                    call, () -> runRace(peer, call, 0, -MAX_DELAY_MILLIS, MAX_DELAY_MILLIS));
+                    call,
+                    () ->
+                        searchDelay(
+                            peer, call, FIRST_DELAYS_MILLIS, -MAX_DELAY_MILLIS, MAX_DELAY_MILLIS));
     return compareTokens(
         call, () -> scope.limitWait(races.submit(1, raceIfNeeded), TIMEOUT, false));
   }
@@ -117,18 +128,51 @@ public final class BucketChallenger {
   }
 
   /**
-   * Searches for the delay at which the winner changes.
+   * Searches for the delay at which the winner changes, beginning with a race for each of {@code
+   * delaysMillis}.
    *
-   * @param delayMillis by how much this node writes after the peer; negative if it writes first
    * @param wonMillis the highest delay with which this node has won
    * @param lostMillis the lowest delay with which it has lost
    */
-  private CompletableFuture<Boolean> runRace(
+  private CompletableFuture<Boolean> searchDelay(
       Member peer,
       Function<BucketChallenge, CompletableFuture<Optional<PeerResponse>>> call,
-      long delayMillis,
+      List<Long> delaysMillis,
       long wonMillis,
       long lostMillis) {
+    return Futures.mapAll(delaysMillis, delayMillis -> runRace(peer, call, delayMillis))
+        .thenCompose(outcomes -> {
+          List<RaceResult> results = outcomes.stream().flatMap(Optional::stream).toList();
+          if (results.size() < outcomes.size()) {
+            return completedFuture(false);
+          }
+          long lowMillis = wonMillis;
+          long highMillis = lostMillis;
+          for (int index = 0; index < results.size(); index++) {
+            if (results.get(index).isWon()) {
+              lowMillis = Math.max(lowMillis, delaysMillis.get(index));
+            } else {
+              highMillis = Math.min(highMillis, delaysMillis.get(index));
+            }
+          }
+          if (highMillis - lowMillis > DELAY_RESOLUTION_MILLIS) {
+            return searchDelay(
+                peer, call, List.of(selectDelay(lowMillis, highMillis)), lowMillis, highMillis);
+          }
+          addToken(results.getLast().peerToken());
+          return completedFuture(true);
+        });
+  }
+
+  /**
+   * Returns nothing unless exactly one side wins, and refuses {@code peer} if both do.
+   *
+   * @param delayMillis by how much this node writes after the peer; negative if it writes first
+   */
+  private CompletableFuture<Optional<RaceResult>> runRace(
+      Member peer,
+      Function<BucketChallenge, CompletableFuture<Optional<PeerResponse>>> call,
+      long delayMillis) {
     long raceId = scope.getRandom().nextLong();
     CompletableFuture<Optional<PeerResponse>> answer =
         scope
@@ -137,28 +181,21 @@ public final class BucketChallenger {
     return scope
         .sleep(Duration.ofMillis(Math.max(0, delayMillis)))
         .thenCompose(_ -> tryCreate(raceId))
-        .thenCompose(created ->
-            answer.thenCompose(response -> {
+        .thenCombine(
+            answer,
+            (created, response) -> {
               scope.spawn(bucket.deleteKeys(List.of(getKey(raceId))));
               if (response.isEmpty() || !response.get().hasBucketChallenge()) {
-                return completedFuture(false);
+                return Optional.empty();
               }
               BucketChallengeResult result = response.get().getBucketChallenge();
-              if (created == result.getCreated()) {
-                if (created) {
-                  refusePeer(peer);
-                }
-                return completedFuture(false);
+              if (created && result.getCreated()) {
+                refusePeer(peer);
               }
-              long lowMillis = created ? delayMillis : wonMillis;
-              long highMillis = created ? lostMillis : delayMillis;
-              if (highMillis - lowMillis > DELAY_RESOLUTION_MILLIS) {
-                return runRace(
-                    peer, call, selectDelay(lowMillis, highMillis), lowMillis, highMillis);
-              }
-              addToken(result.getBucketToken());
-              return completedFuture(true);
-            }));
+              return created == result.getCreated()
+                  ? Optional.empty()
+                  : Optional.of(new RaceResult(created, result.getBucketToken()));
+            });
   }
 
   /** Doubles the delay until the winner changes, and then bisects. */
@@ -170,6 +207,9 @@ public final class BucketChallenger {
   }
 
   private static void refusePeer(Member peer) {
+    if (peer.foreign) {
+      return;
+    }
     logger.error(
         "Refusing node {}, which uses another bucket although its lease is in this one; stop the synchronization of the two buckets",
         peer);

@@ -1,5 +1,7 @@
 package io.cellfleet.core.storage.bucket;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
 import io.cellfleet.core.base.async.Futures;
@@ -36,10 +38,14 @@ public final class BucketProbe {
 
   /** Returns the key of the object that it wrote, or fails with {@link UnusableBucketException}. */
   public CompletableFuture<String> checkBucket() {
-    return raceWrites("If-None-Match", body -> new StoreRequest.Create(key, body))
-        .thenCompose(
-            etag -> raceWrites("If-Match", body -> new StoreRequest.Replace(key, body, etag)))
-        .thenApply(_ -> key);
+    return raceWrites(
+        "If-None-Match",
+        body -> new StoreRequest.Create(key, body),
+        etag ->
+            raceWrites(
+                "If-Match",
+                body -> new StoreRequest.Replace(key, body, etag),
+                _ -> completedFuture(key)));
   }
 
   /** Fails with {@link UnusableBucketException} if the store refuses to delete objects. */
@@ -47,15 +53,32 @@ public final class BucketProbe {
     return sendRequest(new StoreRequest.Delete(List.of(key + "-absent")), "batch delete");
   }
 
-  /** Returns the ETag of the winning write. */
+  /**
+   * Returns the result of {@code nextStep}, which gets the ETag of the winning write. It does not
+   * wait for the losing writes, but a second winner takes precedence over its result.
+   */
   private CompletableFuture<String> raceWrites(
-      String header, Function<ByteString, StoreRequest> createRequest) {
+      String header,
+      Function<ByteString, StoreRequest> createRequest,
+      Function<String, CompletableFuture<String>> nextStep) {
     List<ByteString> bodies =
         IntStream.range(0, WRITER_COUNT)
             .mapToObj(index -> Frames.encode(key, StringValue.of(header + index)))
             .toList();
     String operation = "PUT with the %s header".formatted(header);
-    return Futures.mapAll(bodies, body -> sendRequest(createRequest.apply(body), operation))
+    var decided = new CompletableFuture<Void>();
+    CompletableFuture<String> nextResult =
+        decided.thenCompose(_ -> readEtag(bodies, operation)).thenCompose(nextStep);
+    return Futures.mapAll(
+            bodies,
+            body ->
+                sendRequest(createRequest.apply(body), operation)
+                    .thenApply(result -> {
+                      if (result instanceof StoreResult.Stored) {
+                        decided.complete(null);
+                      }
+                      return result;
+                    }))
         .thenCompose(results -> {
           // The winner's response may have been lost, so zero successes are legal.
           long successCount = results.stream().filter(StoreResult.Stored.class::isInstance).count();
@@ -64,10 +87,15 @@ public final class BucketProbe {
                 "%d of %d concurrent attempts of a %s succeeded, expected 1"
                     .formatted(successCount, WRITER_COUNT, operation));
           }
-          return sendRequest(new StoreRequest.Get(key), "GET");
-        })
+          decided.complete(null);
+          return nextResult;
+        });
+  }
+
+  private CompletableFuture<String> readEtag(List<ByteString> expectedBodies, String operation) {
+    return sendRequest(new StoreRequest.Get(key), "GET")
         .thenApply(result -> {
-          if (result instanceof StoreResult.Found found && bodies.contains(found.body())) {
+          if (result instanceof StoreResult.Found found && expectedBodies.contains(found.body())) {
             return found.etag();
           }
           throw new UnusableBucketException(
