@@ -8,7 +8,7 @@ package io.cellfleet.core.operations.placement;
  * @param availableBytes the resident state that the node can add without evicting any
  * @param newerVersion whether the node runs a newer application version than the source
  * @param otherZone whether the node's zone differs from the source's
- * @param inboundMoveCount the moves in flight from the source to the node
+ * @param inboundTransferCount the source's moves in flight that still send state to the node
  */
 record NodeLoad(
     String incarnation,
@@ -20,7 +20,7 @@ record NodeLoad(
     boolean newerVersion,
     String zone,
     boolean otherZone,
-    int inboundMoveCount) {
+    int inboundTransferCount) {
 
   /** Returns the requests per second and unit of weight, with {@code addedRate} more requests. */
   double computeUtilization(long addedRate) {
@@ -38,6 +38,6 @@ record NodeLoad(
         newerVersion,
         zone,
         otherZone,
-        inboundMoveCount);
+        inboundTransferCount);
   }
 }

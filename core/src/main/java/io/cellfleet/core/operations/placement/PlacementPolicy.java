@@ -65,7 +65,7 @@ record PlacementPolicy(long hotRequestRate) {
 
   /** Requests wait behind state transfers, so a node of low weight gets fewer at once. */
   static boolean hasTransferCapacity(NodeLoad target) {
-    return target.inboundMoveCount() < MAX_CONCURRENT_MOVES * Math.max(target.weight(), 0.5);
+    return target.inboundTransferCount() < MAX_CONCURRENT_MOVES * Math.max(target.weight(), 0.5);
   }
 
   /**

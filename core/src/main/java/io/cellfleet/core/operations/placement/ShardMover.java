@@ -54,6 +54,10 @@ final class ShardMover {
   private final OwnedShards shards;
   private final PlacementPolicy policy;
   private final Map<Shard, Member> targetsInFlight = new LinkedHashMap<>();
+
+  /** The shards in flight whose state is still being sent. The others only wait for the store. */
+  private final Set<Shard> transferringShards = new HashSet<>();
+
   private final Set<String> refusingTargets = new HashSet<>();
 
   /**
@@ -104,7 +108,7 @@ final class ShardMover {
         /* newerVersion= */ false,
         lease.getPublishedLease().getZone(),
         /* otherZone= */ false,
-        /* inboundMoveCount= */ 0);
+        /* inboundTransferCount= */ 0);
   }
 
   /**
@@ -165,7 +169,7 @@ final class ShardMover {
         peer.runsNewerVersionThan(lease.getPublishedLease()),
         peer.getLease().getZone(),
         !peer.getLease().getZone().equals(lease.getPublishedLease().getZone()),
-        inbound.size());
+        (int) inbound.stream().filter(transferringShards::contains).count());
   }
 
   /**
@@ -229,10 +233,13 @@ final class ShardMover {
       return CompletableFuture.completedFuture(null);
     }
     targetsInFlight.put(shard, target);
+    transferringShards.add(shard);
     return sender
-        .moveShard(shard, target, move.terms(), stateDeadlineNanos)
+        .moveShard(
+            shard, target, move.terms(), stateDeadlineNanos, () -> transferringShards.remove(shard))
         .thenAccept(outcome -> {
           targetsInFlight.remove(shard);
+          transferringShards.remove(shard);
           if (outcome instanceof HandoffSender.Outcome.Refused(double targetShare)) {
             recordRefusal(target, targetShare);
           }

@@ -90,9 +90,15 @@ public final class HandoffSender {
    * @param terms the shares by which the target decides whether to accept
    * @param stateDeadlineNanos when to stop sending resident cells; if it has passed, none is sent
    *     and the target loads them on demand
+   * @param transferListener runs when the target has no more state to receive or load, unless it
+   *     refuses the offer
    */
   public CompletableFuture<Outcome> moveShard(
-      Shard shard, Member target, HandoffTerms terms, long stateDeadlineNanos) {
+      Shard shard,
+      Member target,
+      HandoffTerms terms,
+      long stateDeadlineNanos,
+      Runnable transferListener) {
     HandoffOffer.Builder description =
         terms
             .toOffer()
@@ -117,7 +123,8 @@ public final class HandoffSender {
                                 target,
                                 offer,
                                 response.getReservedBytes(),
-                                stateDeadlineNanos))
+                                stateDeadlineNanos,
+                                transferListener))
                     : completedFuture(new Outcome.Refused(response.getProjectedShare()))));
   }
 
@@ -143,7 +150,12 @@ public final class HandoffSender {
   }
 
   private CompletableFuture<Outcome> transferShard(
-      Shard shard, Member target, HandoffOffer offer, long reservedBytes, long stateDeadlineNanos) {
+      Shard shard,
+      Member target,
+      HandoffOffer offer,
+      long reservedBytes,
+      long stateDeadlineNanos,
+      Runnable transferListener) {
     // If the target reserved all of the offered resident_bytes, send every cell, even if the shard
     // has grown since the offer.
     long budgetBytes =
@@ -158,7 +170,10 @@ public final class HandoffSender {
         .sendSnapshot(snapshot)
         .thenCombine(
             preloader.preloadFilters(shard, target, offer.getHandoffId(), stateDeadlineNanos),
-            (streamed, _) -> streamed)
+            (streamed, _) -> {
+              transferListener.run();
+              return streamed;
+            })
         .thenCombine(committer.prepareHandoff(shard, target), (streamed, _) -> streamed)
         .thenCompose(streamed -> {
           if (streamed && target.isReachable()) {
