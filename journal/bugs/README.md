@@ -224,6 +224,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Repeating `rollout` stopped the last ready node](rollout/rollout-last-node.md)
 - [`rollout` succeeded although the upgraded nodes crashed](rollout/rollout-restarted-canary.md)
 - [A resumed rollout exited with 0 after an upgraded node had crashed](rollout/rollout-resumed-crash.md)
+- [Each repetition of a failed rollout stopped one more node](rollout/rollout-forgot-stopped-node.md)
+- [Two rollouts ran commands at the same time](rollout/rollout-takeover-races.md)
+- [A manual rollback of a surge left extra nodes](rollout/surge-manual-rollback.md)
 - [A resumed surge succeeded with two nodes of one id](rollout/surge-duplicate-successor.md)
 - [A surge exited with 0 while an old node still served](rollout/surge-ineffective-stop.md)
 - [A resumed surge started extra nodes](rollout/surge-resume-node-ids.md)

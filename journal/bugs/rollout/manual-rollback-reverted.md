@@ -20,8 +20,9 @@ started, a resumed deploy counts as a rollback, and has neither protection. A ru
 **What remains.** Another independent model tester restarted the last v1 node in a deploy of v2. That node has no peer from which to inherit
 a date, so v1 counts as newer. A manual rollback with `--rollback` that stops then still puts v2 on every node. And, as a regression of
 this fix, a resumed deploy that stops is not reverted, and a node whose restart has failed stays down.
-`revertsResumedDeployAfterLastOldNodeRestarts` and `doesNotRevertManualRollbackAfterLastOldNodeRestarts` are expected to fail.
+The [rollout's record](../../rollout-record.md) has since fixed that for a deploy that `rollout` began. For any other,
+`revertsDeployThatAnotherToolBeganAfterLastOldNodeRestarts` and `doesNotRevertManualRollbackOfAnotherToolsDeployAfterLastOldNodeRestarts` are expected to fail.
 
-No fix was built. The nodes' dates equal those of a fleet of v2 with a canary of v1, so it needs an order of versions that outlives their
+No fix was built for those. The nodes' dates equal those of a fleet of v2 with a canary of v1, so it needs an order of versions that outlives their
 nodes. The first fix stays: the regression needs that restart and says that nothing was reverted, whereas without the fix every
 manual rollback with `--rollback` that stopped spread the bad version.

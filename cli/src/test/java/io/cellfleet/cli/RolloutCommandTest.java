@@ -5,8 +5,6 @@ import static io.cellfleet.cli.NodeJson.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import com.sun.net.httpserver.HttpExchange;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
@@ -15,104 +13,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Runs {@code rollout} against a stub of a fleet of five nodes. */
-@Timeout(120)
-@Execution(ExecutionMode.CONCURRENT)
-class RolloutCommandTest {
-  private final Map<String, ObjectNode> nodes = new ConcurrentHashMap<>();
-  private final Set<String> gateQueries = ConcurrentHashMap.newKeySet();
-  private final AtomicBoolean nextPollFails = new AtomicBoolean();
-  private volatile boolean gateOpen = true;
-  private volatile boolean checksLastNode;
-  private volatile String cellUrl = "";
-  private volatile String servedBy = "n0";
-  private volatile Runnable gateListener = () -> {};
-  private final List<String> actions = new CopyOnWriteArrayList<>();
-  private volatile Runnable viewListener = () -> {};
-  @AutoClose private StubServer server;
-
-  /** False for nodes of 60a4fa4, which have no route for the record. */
-  private volatile boolean storesRecord = true;
-
-  private JsonNode rolloutObject =
-      JsonMapper.shared().readTree("{\"etag\": \"\", \"document\": null}");
-
-  @BeforeEach
-  void startServer() throws IOException {
-    IntStream.range(0, 5).forEach(index -> startNode("n" + index, "v1"));
-    server = new StubServer();
-    addRoutes();
-  }
-
-  private synchronized StubServer.Response serveRolloutObject(HttpExchange exchange) {
-    if (!storesRecord || nodes.isEmpty()) {
-      return new StubServer.Response(storesRecord ? 503 : 404, "{}");
-    }
-    if (JsonMapper.shared().readTree(exchange.getRequestBody()) instanceof ObjectNode update
-        && update.get("etag").equals(rolloutObject.get("etag"))) {
-      rolloutObject = update.put("etag", UUID.randomUUID().toString());
-    }
-    return new StubServer.Response(200, rolloutObject.toString());
-  }
-
-  private void addRoutes() {
-    server.addRoute("/v1/fleet/rollout", this::serveRolloutObject);
-    server.addRoute("/v1/rollout", this::serveRolloutObject);
-    server.addRoute(
-        "/v1/fleet",
-        _ -> {
-          var response =
-              nodes.isEmpty() || nextPollFails.getAndSet(false)
-                  ? new StubServer.Response(503, "{}")
-                  : new StubServer.Response(
-                      200, NodeJson.encodeFleet(findServingNodeId(), nodes.values()));
-          viewListener.run();
-          return response;
-        });
-    server.addRoute(
-        "/v1/fleet/rollout-gate",
-        exchange -> {
-          String query = exchange.getRequestURI().getQuery();
-          gateQueries.add(query);
-          gateListener.run();
-          if (query.contains("toVersion=faulty&allowRegressions=false")
-              && listVersions().contains("faulty")) {
-            return new StubServer.Response(
-                503, "{\"reasons\": [\"a.b fails\"], \"regressions\": [\"a.b fails\"]}");
-          }
-          if (checksLastNode && nodes.size() < 2 && query.endsWith("allowDowntime=false")) {
-            return new StubServer.Response(503, "{\"reasons\": [\"the last ready node\"]}");
-          }
-          return gateOpen
-              ? new StubServer.Response(200, "{}")
-              : new StubServer.Response(503, "{\"reasons\": [\"n9 has a backlog\"]}");
-        });
-  }
-
+class RolloutCommandTest extends StubFleetFixture {
   @Test
   void restartsOneZoneAfterAnother() {
     List<String> zones = List.of("a", "b", "c", "a", "b");
@@ -410,7 +325,7 @@ class RolloutCommandTest {
 
   @Test
   void rollbackRestartsNodeWhoseCommandHasFailedAfterAllOthers() {
-    List<String> command = createCommand("restart n2 v2", RolloutCommandTest::failCommand);
+    List<String> command = createCommand("restart n2 v2", StubFleetFixture::failCommand);
 
     CommandResult result = runRollout(command, "--rollback");
 
@@ -471,7 +386,7 @@ class RolloutCommandTest {
 
   @Test
   void surgeRollbackStopsSuccessorThatHasNotJoined() {
-    List<String> command = createCommand("start n1-v2 v2", RolloutCommandTest::failCommand);
+    List<String> command = createCommand("start n1-v2 v2", StubFleetFixture::failCommand);
 
     assertThat(runRollout(command, "--rollback", "--surge=1").stderr())
         .contains("Rolled back to v1");
@@ -495,12 +410,25 @@ class RolloutCommandTest {
 
   @Test
   void surgeRollbackLeavesNoExtraNodeAfterStopThatFailedTwice() {
-    List<String> command = createCommand("stop n1 v2", RolloutCommandTest::failCommand);
+    List<String> command = createCommand("stop n1 v2", StubFleetFixture::failCommand);
 
     String stderr = runRollout(command, "--rollback", "--surge=1").stderr();
 
     checkState(Collections.frequency(actions, "stop n1 v2") == 2, stderr);
     assertThat(nodes.keySet()).hasSize(5);
+  }
+
+  /** The earlier run was on another machine, and its --admin node ran 60a4fa4. */
+  @Test
+  void surgeResumedWithoutRecordSkipsListedNodeThatItHasReplaced() {
+    startNode("web-1-v2", "v2");
+    startNode("web-2-2027-01-08", "2027-01-08");
+
+    CommandResult result =
+        runRollout(createCommand(), "--surge=1", "--node-ids=web-1-2027-01-08,web-2-2027-01-08");
+
+    assertThat(result.exitCode()).as(result.stderr()).isZero();
+    assertThat(actions).containsExactly("start web-2-v2 v2", "stop web-2-2027-01-08 v2");
   }
 
   @Test
@@ -557,6 +485,19 @@ class RolloutCommandTest {
   @Test
   void surgeReplacesStoppedNodeWhoseIdExtendsAnother() {
     startNode("shop-v2", "v2");
+
+    assertThat(runRollout(createCommand(), "--surge=1", "--node-ids=shop-v1,shop-2").stderr())
+        .contains("shop-v2 could be the successor of both shop-v1 and shop-2");
+    assertThat(runRollout(createCommand(), "--surge=1", "--node-ids=shop-2-v1").exitCode())
+        .isZero();
+    assertThat(actions).containsExactly("start shop-2-v1-v2 v2", "stop shop-2-v1 v2");
+  }
+
+  @Test
+  void surgeDoesNotTakeRecordedSuccessorForThatOfAnotherNode() {
+    startNode("shop-v1", "v1");
+    assertOutcome(runRollout(createCommand(), "--surge=1", "--node-ids=shop-v1"), null);
+    actions.clear();
 
     assertOutcome(runRollout(createCommand(), "--surge=1", "--node-ids=shop-2-v1,shop-2"), null);
 
@@ -660,7 +601,7 @@ class RolloutCommandTest {
   @Test
   void surgeResumedElsewhereStopsSuccessorThatHasNoLeaseYet() {
     runRollout(
-        createCommand("start n1-v2 v2", RolloutCommandTest::failCommand),
+        createCommand("start n1-v2 v2", StubFleetFixture::failCommand),
         "--surge=1",
         "--node-ids=n1");
     checkState(actions.equals(List.of("start n1-v2 v2")), actions);
@@ -673,7 +614,7 @@ class RolloutCommandTest {
 
   @Test
   void resumedSurgeAdoptsSuccessorThatJoinsAlthoughItWasStopped() {
-    runRollout(createCommand("start n1-v2 v2", RolloutCommandTest::failCommand), "--surge=1");
+    runRollout(createCommand("start n1-v2 v2", StubFleetFixture::failCommand), "--surge=1");
     List<String> command =
         createCommand(
             "stop n1-v2 v2",
@@ -722,7 +663,7 @@ class RolloutCommandTest {
 
   @Test
   void manualRollbackRestartsNodeWhoseRestartMayStillTakeEffect() {
-    runRollout(createCommand("restart n1 v2", RolloutCommandTest::failCommand));
+    runRollout(createCommand("restart n1 v2", StubFleetFixture::failCommand));
 
     assertOutcome(runRollout(createCommand(), "--to-version=v1"), null);
     assertThat(actions).containsExactly("restart n1 v2", "restart n1 v1");
@@ -738,11 +679,11 @@ class RolloutCommandTest {
 
   @Test
   void ignoresRecordOfVersionsThatFleetHasLeft() {
-    runRollout(createCommand("restart n2 v2", RolloutCommandTest::failCommand));
+    runRollout(createCommand("restart n2 v2", StubFleetFixture::failCommand));
     nodes.keySet().forEach(nodeId -> startNode(nodeId, "v7"));
 
     assertOutcome(
-        runRollout(createCommand("restart n2 v2", RolloutCommandTest::failCommand), "--rollback"),
+        runRollout(createCommand("restart n2 v2", StubFleetFixture::failCommand), "--rollback"),
         "Rolled back to v7");
     assertThat(listVersions()).containsOnly("v7");
   }
@@ -814,7 +755,7 @@ class RolloutCommandTest {
   @Test
   void surgeRollbackKeepsNodeThatIsItsOwnReplacement() {
     startNode("web-v1", "v1");
-    List<String> command = createCommand("stop web-v1 v2", RolloutCommandTest::failCommand);
+    List<String> command = createCommand("stop web-v1 v2", StubFleetFixture::failCommand);
 
     CommandResult result = runRollout(command, "--rollback", "--surge=1", "--node-ids=web-v1");
 
@@ -1189,6 +1130,18 @@ class RolloutCommandTest {
 
   @Test
   void revertsResumedDeployAfterLastOldNodeRestarts() {
+    assertOutcome(runRollout(createCommand(), "--node-ids=n1,n2"), null);
+
+    runFailingRolloutAfterLastOldNodeRestarts("v2", "restart n0 v2");
+
+    assertThat(listVersions()).containsOnly("v1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without a record, a version whose only node has restarted counts as the newer one",
+      withExceptions = AssertionError.class)
+  void revertsDeployThatAnotherToolBeganAfterLastOldNodeRestarts() {
     runFailingRolloutAfterLastOldNodeRestarts("v2", "restart n0 v2");
 
     assertThat(listVersions()).containsOnly("v1");
@@ -1196,6 +1149,18 @@ class RolloutCommandTest {
 
   @Test
   void doesNotRevertManualRollbackAfterLastOldNodeRestarts() {
+    assertOutcome(runRollout(createCommand(), "--node-ids=n1,n2"), null);
+
+    runFailingRolloutAfterLastOldNodeRestarts("v1", "restart n1 v1");
+
+    assertThat(actions).doesNotContain("restart n0 v2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without a record, a version whose only node has restarted counts as the newer one",
+      withExceptions = AssertionError.class)
+  void doesNotRevertManualRollbackOfAnotherToolsDeployAfterLastOldNodeRestarts() {
     runFailingRolloutAfterLastOldNodeRestarts("v1", "restart n1 v1");
 
     assertThat(actions).doesNotContain("restart n0 v2");
@@ -1203,15 +1168,15 @@ class RolloutCommandTest {
 
   /** The fleet ran v1 first, but n0 has restarted and had no peer from which to inherit a date. */
   private void runFailingRolloutAfterLastOldNodeRestarts(String version, String failingAction) {
-    nodes.keySet().retainAll(Set.of("n0", "n1", "n2"));
-    assertOutcome(runRollout(createCommand(), "--node-ids=n1,n2"), null);
+    nodes.keySet().retainAll(Set.of("n0"));
     actions.clear();
     nodes.get("n0").put("versionStartDateSeconds", 30);
     for (String nodeId : List.of("n1", "n2")) {
+      startNode(nodeId, "v2");
       nodes.get(nodeId).put("versionStartDateSeconds", 20);
     }
     runRollout(
-        createCommand(failingAction, RolloutCommandTest::failCommand),
+        createCommand(failingAction, StubFleetFixture::failCommand),
         "--to-version=" + version,
         "--rollback");
     checkState(actions.contains(failingAction), actions);
@@ -1253,84 +1218,5 @@ class RolloutCommandTest {
       assertThat(nodes).containsOnlyKeys("n0-1.1_b_c");
     }
     assertThat(actions).hasSize(4);
-  }
-
-  /** A null {@code expectedReason} requires a complete rollout. */
-  private static void assertOutcome(CommandResult result, String expectedReason) {
-    assertThat(result.exitCode()).as(result.stderr()).isEqualTo(expectedReason == null ? 0 : 1);
-    if (expectedReason == null) {
-      assertThat(result.parseJson().path("stopReason").isString()).as(result.stdout()).isFalse();
-      assertThat(result.parseJson().required("remaining")).isEmpty();
-    } else {
-      assertThat(result.parseJson().required("stopReason").asString()).contains(expectedReason);
-    }
-  }
-
-  /** Another {@code --admin} node answers once {@link #servedBy} has stopped. */
-  private String findServingNodeId() {
-    return nodes.containsKey(servedBy)
-        ? servedBy
-        : nodes.keySet().stream().findAny().orElse(servedBy);
-  }
-
-  /** Returns once a view that was encoded after this call began has been served. */
-  private void awaitCurrentView() {
-    var viewCount = new CountDownLatch(2);
-    viewListener = viewCount::countDown;
-    Uninterruptibles.awaitUninterruptibly(viewCount);
-  }
-
-  /** Fails one poll, late enough for the current command to have exited. */
-  private void failLaterPoll() {
-    var viewCount = new AtomicInteger();
-    viewListener = () -> nextPollFails.set(viewCount.incrementAndGet() == 8);
-  }
-
-  /** Returns a command that follows {@code ROLLOUT_ACTION} and {@code ROLLOUT_VERSION}. */
-  private List<String> createCommand() {
-    return createCommand("", () -> {});
-  }
-
-  /** The command runs {@code handler} instead of the action that equals {@code replacedAction}. */
-  private List<String> createCommand(String replacedAction, Runnable handler) {
-    return server.createActionCommand((action, nodeId, version) -> {
-      String description = action + " " + nodeId + " " + version;
-      actions.add(description);
-      if (description.equals(replacedAction)) {
-        handler.run();
-      } else if (action.equals("stop")) {
-        nodes.remove(nodeId);
-      } else {
-        startNode(nodeId, version);
-      }
-    });
-  }
-
-  /** The server closes the connection, so that the command exits with an error. */
-  private static void failCommand() {
-    throw new IllegalStateException("The command fails");
-  }
-
-  private List<String> listVersions() {
-    return nodes.values().stream().map(node -> node.get("appVersion").asString()).toList();
-  }
-
-  private void startNode(String nodeId, String version) {
-    ObjectNode node = createNode(nodeId, "ready", version);
-    node.put("cellUrl", cellUrl).putObject("counters").put("incarnations_started", 1);
-    nodes.put(nodeId, node);
-  }
-
-  private CommandResult runRollout(List<String> command, String... flags) {
-    return CommandResult.runRollout(
-        Map.of(
-            "CELLFLEET_ADMIN",
-            server.getAddress(),
-            "CELLFLEET_TO_VERSION",
-            "v2",
-            "CELLFLEET_OBSERVE",
-            "0"),
-        command,
-        flags);
   }
 }

@@ -75,7 +75,7 @@ final class ActionPlanner {
 
     List<Action> actions = new ArrayList<>();
     if (!waiting.isEmpty()
-        && waiting.getFirst().phase() == Phase.AWAITING_DRAIN
+        && waiting.getFirst().hasPhase(Phase.AWAITING_DRAIN, Phase.AWAITING_RETRY)
         && unavailableCount < settings.maxUnavailable()) {
       planReplacement(waiting.getFirst(), record, settings, observation).ifPresent(actions::add);
     }

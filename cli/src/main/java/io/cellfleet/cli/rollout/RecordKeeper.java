@@ -1,6 +1,7 @@
 package io.cellfleet.cli.rollout;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
 import io.cellfleet.cli.CommandException;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -31,6 +33,8 @@ import tools.jackson.databind.json.JsonMapper;
  * Every save of another process fails. Not thread-safe.
  */
 final class RecordKeeper {
+  static final String SUPERSEDED_REASON = "another rollout has started in this fleet";
+
   private final FleetReader client;
   private final Path file;
   private final Consumer<String> progressHandler;
@@ -55,8 +59,25 @@ final class RecordKeeper {
                 .formatted(Hashing.sha256().hashString(String.join("\0", command), UTF_8)));
   }
 
+  /**
+   * Saves and returns the record that {@code planner} derives from the previous one. If another run
+   * changes that one meanwhile, it has begun another command, so {@code planner} is called again.
+   */
+  RolloutRecord takeOverRecord(
+      FleetView fleet, Function<Optional<RolloutRecord>, RolloutRecord> planner) {
+    Optional<RolloutRecord> previous = loadRecord(fleet);
+    while (true) {
+      RolloutRecord record = planner.apply(previous);
+      Optional<RolloutObject> conflict = tryWrite(record);
+      if (conflict.isEmpty()) {
+        return record;
+      }
+      previous = parseRecord(conflict.get());
+    }
+  }
+
   /** The file applies if it concerns {@code fleet}, and the bucket has nothing newer. */
-  Optional<RolloutRecord> loadRecord(FleetView fleet) {
+  private Optional<RolloutRecord> loadRecord(FleetView fleet) {
     Optional<RolloutObject> stored = client.findRolloutObject();
     Optional<RolloutObject> local =
         readFile()
@@ -74,13 +95,42 @@ final class RecordKeeper {
 
   /** Does nothing if {@code record} is unchanged, or once {@link #isSuperseded}. */
   void saveRecord(RolloutRecord record) {
-    if (isSuperseded || record.equals(savedRecord)) {
-      return;
+    if (!record.equals(savedRecord)) {
+      writeRecord(record);
     }
+  }
+
+  /** Updates {@link #isSuperseded}, for a command that does not change the record. */
+  void checkOwnership() {
+    writeRecord(requireNonNull(savedRecord));
+  }
+
+  private void writeRecord(RolloutRecord record) {
+    while (!isSuperseded) {
+      Optional<RolloutObject> conflict = tryWrite(record);
+      if (conflict.isEmpty()) {
+        return;
+      }
+      // A conflict with this run's own id follows a write whose response was lost.
+      isSuperseded =
+          ownsRecord
+              && StoredRollout.parseDocument(conflict.get().document())
+                  .filter(other -> !other.runId().equals(runId))
+                  .isPresent();
+    }
+  }
+
+  /** Returns the bucket's object if that has changed. Otherwise {@code record} has been saved. */
+  private Optional<RolloutObject> tryWrite(RolloutRecord record) {
     var rollout =
         new StoredRollout(runId, Instant.now().truncatedTo(ChronoUnit.SECONDS).toString(), record);
     try {
-      writeToBucket(rollout);
+      RolloutObject current = client.putRolloutObject(new RolloutObject(etag, rollout.toJson()));
+      etag = current.etag();
+      if (!StoredRollout.parseDocument(current.document()).equals(Optional.of(rollout))) {
+        return Optional.of(current);
+      }
+      ownsRecord = true;
       usesFile = false;
       var _ = file.toFile().delete();
     } catch (CommandException failure) {
@@ -92,23 +142,7 @@ final class RecordKeeper {
       writeFile(rollout);
     }
     savedRecord = record;
-  }
-
-  private void writeToBucket(StoredRollout rollout) {
-    while (true) {
-      RolloutObject current = client.putRolloutObject(new RolloutObject(etag, rollout.toJson()));
-      etag = current.etag();
-      Optional<StoredRollout> stored = StoredRollout.parseDocument(current.document());
-      if (stored.equals(Optional.of(rollout))) {
-        ownsRecord = true;
-        return;
-      }
-      // A conflict with this run's own id follows a write whose response was lost.
-      if (ownsRecord && stored.filter(other -> !other.runId().equals(runId)).isPresent()) {
-        isSuperseded = true;
-        return;
-      }
-    }
+    return Optional.empty();
   }
 
   private Optional<RolloutObject> readFile() {

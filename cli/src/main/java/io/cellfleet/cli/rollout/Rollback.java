@@ -151,6 +151,10 @@ final class Rollback {
   /** Returns the reason if the stop has failed. */
   private Optional<String> stopNode(String nodeId) throws IOException {
     FleetView fleet = client.getFleet();
+    keeper.checkOwnership();
+    if (keeper.isSuperseded()) {
+      throw new CommandException(RecordKeeper.SUPERSEDED_REASON);
+    }
     var action = new RolloutAction(RolloutAction.Kind.STOP, nodeId, nodeId, settings, fleet);
     Outcome outcome;
     do {

@@ -35,7 +35,7 @@ record RollbackPlan(
 
   /** A command that has failed may still take effect, and a node may have left by itself. */
   private static boolean isReplaced(NodeProgress node, FleetView fleet) {
-    return node.hasPhase(Phase.REPLACING, Phase.DONE)
+    return node.hasPhase(Phase.AWAITING_RETRY, Phase.REPLACING, Phase.DONE)
         || (node.phase() == Phase.AWAITING_DRAIN
             && node.hasSuccessor()
             && !isStaying(node.nodeId(), fleet));

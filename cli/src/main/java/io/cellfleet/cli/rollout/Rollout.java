@@ -1,5 +1,7 @@
 package io.cellfleet.cli.rollout;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.cellfleet.cli.CommandException;
@@ -34,8 +36,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rollout {
   static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-
-  private static final String SUPERSEDED_REASON = "another rollout has started in this fleet";
 
   /** The output of {@code --json}. {@code stopReason} is null if the rollout is complete. */
   record Result(
@@ -218,6 +218,9 @@ final class Rollout {
         record = record.withPhase(node.nodeId(), Phase.STARTING_SUCCESSOR);
       }
     }
+    if (nodes.stream().allMatch(node -> node.phase() == Phase.STALE_SUCCESSOR)) {
+      keeper.checkOwnership();
+    }
     saveRecord();
     for (NodeProgress node : nodes) {
       String successorId = node.successorId();
@@ -253,8 +256,8 @@ final class Rollout {
 
   private void saveRecord() {
     keeper.saveRecord(record);
-    if (keeper.isSuperseded() && !stopReasons.contains(SUPERSEDED_REASON)) {
-      stopRollout(SUPERSEDED_REASON);
+    if (keeper.isSuperseded() && !stopReasons.contains(RecordKeeper.SUPERSEDED_REASON)) {
+      stopRollout(RecordKeeper.SUPERSEDED_REASON);
     }
   }
 
@@ -299,9 +302,19 @@ final class Rollout {
       record = record.withPhase(node.nodeId(), Phase.NEEDS_SUCCESSOR);
     } else if (outcome instanceof Outcome.Succeeded(Duration duration)) {
       completeCommand(node, duration);
+    } else if (record.rollback() && isAbsentAfterStop(node)) {
+      // The reverted surge may never have started this node.
+      completeCommand(node, requireNonNull(command).getElapsedTime());
     } else if (outcome instanceof Outcome.Failed(String reason)) {
       stopRollout(reason);
     }
+  }
+
+  private boolean isAbsentAfterStop(NodeProgress node) {
+    return node.phase() == Phase.REPLACING
+        && node.hasSuccessor()
+        && fleetError == null
+        && fleet.findNode(node.nodeId()).isEmpty();
   }
 
   private boolean isSuccessorReady(NodeProgress node) {

@@ -151,7 +151,9 @@ public final class RolloutCommand implements Runnable {
     FleetReader client = options.createClient();
     FleetView fleet = client.getFleet();
     var keeper = new RecordKeeper(client, recordDirectory, command, output::printProgress);
-    RolloutRecord record = RecordPlanner.createRecord(settings, fleet, keeper.loadRecord(fleet));
+    RolloutRecord record =
+        keeper.takeOverRecord(
+            fleet, previous -> RecordPlanner.createRecord(settings, fleet, previous));
     var rollout = new Rollout(settings, record, fleet, client, keeper, output::printProgress);
     Rollout.Result result = rollout.run();
     if (rollback && result.stopReason() != null && !keeper.isSuperseded()) {

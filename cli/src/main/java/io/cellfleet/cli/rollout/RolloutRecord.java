@@ -54,6 +54,11 @@ record RolloutRecord(
     STARTING_SUCCESSOR,
     @JsonProperty("awaiting_drain")
     AWAITING_DRAIN,
+    /**
+     * Like {@code AWAITING_DRAIN}, but a restart by an earlier run has not been seen to succeed.
+     */
+    @JsonProperty("awaiting_retry")
+    AWAITING_RETRY,
     /** The node is being restarted or, in a surge, stopped. */
     @JsonProperty("replacing")
     REPLACING,
@@ -79,6 +84,14 @@ record RolloutRecord(
   /** Returns the selected nodes that this run has not skipped. */
   List<NodeProgress> listReplacements() {
     return nodes.stream().filter(node -> node.phase() != Phase.SKIPPED).toList();
+  }
+
+  /** Returns the nodes that a restart may have stopped, or may yet stop. */
+  List<String> listUnfinishedRestarts() {
+    return listNodes(Phase.REPLACING, Phase.AWAITING_RETRY).stream()
+        .filter(node -> !node.hasSuccessor())
+        .map(NodeProgress::nodeId)
+        .toList();
   }
 
   List<NodeProgress> listAllNodes() {

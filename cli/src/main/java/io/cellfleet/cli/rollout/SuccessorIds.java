@@ -42,6 +42,33 @@ final class SuccessorIds {
         .filter(node -> node.isReachable() && !node.isLeaving() && mayRunVersion(node, version));
   }
 
+  /**
+   * Returns the id of the node into which an earlier surge has drained the stopped node {@code
+   * nodeId}. That node reports no version, so unless its id ends with that of a running node, any
+   * suffix may be the one that the surge replaced.
+   */
+  static Optional<String> findCompletedSuccessor(
+      String nodeId, RolloutSettings settings, FleetView fleet) {
+    int minBaseLength =
+        fleet.nodes().stream()
+            .map(node -> formatSuffix(node.appVersion()))
+            .filter(nodeId::endsWith)
+            .mapToInt(suffix -> nodeId.length() - suffix.length())
+            .min()
+            .orElse(0);
+    for (int end = nodeId.length();
+        end > 0 && end >= minBaseLength;
+        end = nodeId.lastIndexOf('-', end - 1)) {
+      String baseId = nodeId.substring(0, end);
+      String successorId = baseId + formatSuffix(settings.version());
+      if ((baseId.equals(nodeId) || !settings.nodeIds().contains(baseId))
+          && findRunningSuccessor(successorId, settings.version(), fleet).isPresent()) {
+        return Optional.of(successorId);
+      }
+    }
+    return Optional.empty();
+  }
+
   /** Replaces each character of {@code version} that {@code --node-id} refuses. */
   private static String formatSuffix(String version) {
     return "-" + version.replaceAll("[^A-Za-z0-9._-]", "_");

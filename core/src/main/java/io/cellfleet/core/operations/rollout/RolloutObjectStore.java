@@ -12,16 +12,18 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Reads and conditionally writes the {@link RolloutObject} for operators.
  *
- * <p>Invariant: at most one read and one write are in progress, so requests do not accumulate while
- * the store is unavailable. The node's event loop owns each instance.
+ * <p>Invariant: at most one read and {@link #MAX_WRITE_COUNT} writes are in progress, so requests
+ * do not accumulate while the store is unavailable. The node's event loop owns each instance.
  */
 public final class RolloutObjectStore {
   private static final String KEY = "rollout";
 
+  /** Concurrent runs must see their conflict, because a run goes on after a refused write. */
+  private static final int MAX_WRITE_COUNT = 8;
+
   private final Bucket bucket;
   private CompletableFuture<Optional<RolloutObject>> latestRead = completedFuture(Optional.empty());
-  private CompletableFuture<Optional<RolloutObject>> latestWrite =
-      completedFuture(Optional.empty());
+  private int writeCount;
 
   public RolloutObjectStore(Bucket bucket) {
     this.bucket = bucket;
@@ -42,22 +44,22 @@ public final class RolloutObjectStore {
 
   /**
    * Stores the JSON of {@code update} if the object still has its ETag. Returns the object as it is
-   * afterwards, or nothing if another write is in progress.
+   * afterwards, or nothing if too many writes are in progress.
    */
   public CompletableFuture<Optional<RolloutObject>> writeObject(RolloutObject update) {
-    if (!latestWrite.isDone()) {
+    if (writeCount >= MAX_WRITE_COUNT) {
       return completedFuture(Optional.empty());
     }
-    latestWrite =
-        bucket
-            .compareAndSet(
-                KEY,
-                update.etag().isEmpty() ? null : update.etag(),
-                StringValue.of(update.json()),
-                StringValue.parser(),
-                Priority.OWNERSHIP)
-            .thenApply(result -> Optional.of(toObject(result.current())));
-    return latestWrite;
+    writeCount++;
+    return bucket
+        .compareAndSet(
+            KEY,
+            update.etag().isEmpty() ? null : update.etag(),
+            StringValue.of(update.json()),
+            StringValue.parser(),
+            Priority.OWNERSHIP)
+        .thenApply(result -> Optional.of(toObject(result.current())))
+        .whenComplete((_, _) -> writeCount--);
   }
 
   private static RolloutObject toObject(Versioned<StringValue> stored) {
