@@ -30,6 +30,9 @@ final class MethodSampleFetcher {
   /** Exceeds the default of {@code rollout --gate-timeout}. */
   private static final Duration FAILED_CANARY_PERIOD = Duration.ofMinutes(10);
 
+  /** By how much two nodes' estimates of the store's date can differ without a wrong header. */
+  private static final long DATE_TOLERANCE_SECONDS = 5;
+
   private final Lease ownLease;
   private final StoreClock clock;
   private final Membership membership;
@@ -87,7 +90,10 @@ final class MethodSampleFetcher {
   private Optional<NodeFailure> findFailedCanary(
       Optional<String> toVersion, List<NodeVersion> nodes) {
     return history.failures().listRecentFailures().stream()
-        .filter(failure -> toVersion.map(failure.getAppVersion()::equals).orElse(true))
+        .filter(failure ->
+            toVersion
+                .map(failure.getAppVersion()::equals)
+                .orElseGet(() -> hasPlausibleDates(failure)))
         .filter(failure -> !failure.getRejoined())
         .filter(failure ->
             clock.getDateSeconds() - failure.getFailureDateSeconds()
@@ -100,6 +106,12 @@ final class MethodSampleFetcher {
                         || node.versionDateSeconds()
                             > FailureHistory.getVersionDateSeconds(failure)))
         .findFirst();
+  }
+
+  /** A start after the failure stems from a wrong {@code Date}, and cannot order the versions. */
+  private static boolean hasPlausibleDates(NodeFailure failure) {
+    return FailureHistory.getVersionDateSeconds(failure)
+        <= failure.getFailureDateSeconds() + DATE_TOLERANCE_SECONDS;
   }
 
   /**
