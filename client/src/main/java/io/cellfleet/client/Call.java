@@ -154,7 +154,7 @@ final class Call {
           Long.toString(deadline.computeDeadlineDateSeconds(dateSeconds.getAsLong())));
     }
     if (followsOverloadRefusal) {
-      headers.put("Cell-Retry", "true");
+      headers.put(ConnectionPools.RETRY_HEADER, "true");
     }
     return headers;
   }

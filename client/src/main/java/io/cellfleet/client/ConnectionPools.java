@@ -42,6 +42,12 @@ final class ConnectionPools {
   /** A listing can return a whole cell, and JSON escapes enlarge it. */
   private static final int MAX_RESPONSE_BYTES = 256 << 20;
 
+  /** Marks an attempt that follows an overload. */
+  static final String RETRY_HEADER = "Cell-Retry";
+
+  /** A backlog that used every connection would make each new call wait behind all of them. */
+  private static final int CONNECTIONS_PER_RETRY = 4;
+
   static final Failure NO_FREE_CONNECTION =
       new Failure(FailureKind.NOT_SENT, "all of maxConnectionsPerEndpoint connections are busy");
 
@@ -49,6 +55,10 @@ final class ConnectionPools {
   private final ClientOptions options;
   private final Map<InetSocketAddress, FixedChannelPool> pools = new HashMap<>();
   private final Map<InetSocketAddress, Long> saturatedResponseNanos = new HashMap<>();
+
+  /** The attempts in progress that have {@link #RETRY_HEADER}. No value is 0. */
+  private final Map<InetSocketAddress, Integer> retryCounts = new HashMap<>();
+
   private final Set<InetSocketAddress> recentEndpoints = new HashSet<>();
 
   ConnectionPools(EventLoop eventLoop, ClientOptions options) {
@@ -69,6 +79,25 @@ final class ConnectionPools {
 
   /** Sends one attempt and calls {@code callback} exactly once, on the event loop. */
   void sendAttempt(Transmission transmission, Consumer<Attempt> callback) {
+    if (!transmission.headers().containsKey(RETRY_HEADER)) {
+      sendOnPooledConnection(transmission, callback);
+      return;
+    }
+    InetSocketAddress endpoint = transmission.endpoint();
+    if (retryCounts.getOrDefault(endpoint, 0) * CONNECTIONS_PER_RETRY >= getPoolSize()) {
+      callback.accept(Attempt.createUnsent(endpoint, NO_FREE_CONNECTION));
+      return;
+    }
+    retryCounts.merge(endpoint, 1, Integer::sum);
+    sendOnPooledConnection(
+        transmission,
+        attempt -> {
+          retryCounts.computeIfPresent(endpoint, (key, count) -> count == 1 ? null : count - 1);
+          callback.accept(attempt);
+        });
+  }
+
+  private void sendOnPooledConnection(Transmission transmission, Consumer<Attempt> callback) {
     InetSocketAddress endpoint = transmission.endpoint();
     recentEndpoints.add(endpoint);
     ChannelPool pool = pools.computeIfAbsent(endpoint, this::createPool);

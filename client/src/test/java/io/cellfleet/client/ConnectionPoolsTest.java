@@ -97,6 +97,39 @@ class ConnectionPoolsTest {
   }
 
   @Test
+  void givesRetriesOneQuarterOfTheConnections() throws Exception {
+    try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      server.setSoTimeout((int) TIMEOUT.toMillis());
+      var endpoint = (InetSocketAddress) server.getLocalSocketAddress();
+      var smallPools =
+          new ConnectionPools(pools.eventLoop, new ClientOptions("", 1, 4, TIMEOUT, TIMEOUT));
+      var retry =
+          new Transmission(
+              endpoint,
+              /* isDiscovered= */ false,
+              CellRequest.PING,
+              Map.of(ConnectionPools.RETRY_HEADER, "true"),
+              Optional::empty);
+      var excess = new CompletableFuture<Attempt>();
+      var later = new CompletableFuture<Attempt>();
+
+      pools.eventLoop.execute(() -> {
+        smallPools.sendAttempt(retry, _ -> smallPools.sendAttempt(retry, later::complete));
+        smallPools.sendAttempt(retry, excess::complete);
+      });
+
+      assertThat(excess.get().outcome()).isEqualTo(ConnectionPools.NO_FREE_CONNECTION);
+      sockets.add(server.accept());
+      sockets.getFirst().setSoTimeout((int) TIMEOUT.toMillis());
+      for (int index = 0; index < 2; index++) {
+        assertThat(sockets.getFirst().getInputStream().read(new byte[4_096])).isPositive();
+        sockets.getFirst().getOutputStream().write(RESPONSE);
+      }
+      assertThat(later.get().outcome()).isInstanceOf(Outcome.Response.class);
+    }
+  }
+
+  @Test
   void readsRefusalThatPrecedesResetAlthoughWriteFails() throws IOException {
     try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
       server.setSoTimeout((int) TIMEOUT.toMillis());
