@@ -6,10 +6,12 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.cellfleet.bench.fleet.NodeMonitor;
 import io.cellfleet.bench.fleet.NodeStatus;
+import io.cellfleet.bench.fleet.Polling;
 import io.cellfleet.bench.scenario.ScenarioRunner;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.Segment;
 import io.cellfleet.faults.ProbeClient.Response;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -74,7 +76,9 @@ class CorruptionScenarios extends FleetScenario {
       try {
         damageObject(key, damage);
         ScenarioRunner.restartNodes(fleet, fleet.getNodes());
-        checkCells(damage, key, expected);
+        if (checkCells(damage, key, expected) && !key.matches("(leases|members)/.*")) {
+          acceptLoss(key, expected);
+        }
       } finally {
         fleet.getProcesses().killNodes(fleet.getNodes());
         restoreSnapshot();
@@ -82,7 +86,8 @@ class CorruptionScenarios extends FleetScenario {
     }
   }
 
-  private void checkCells(Damage damage, String key, List<Response> expected) throws Exception {
+  /** Returns whether any cell has failed. */
+  private boolean checkCells(Damage damage, String key, List<Response> expected) throws Exception {
     Multiset<String> outcomes =
         ConcurrentHashMultiset.create(
             runConcurrently(
@@ -92,6 +97,42 @@ class CorruptionScenarios extends FleetScenario {
     boolean isContained = outcomes.contains("latest") || key.startsWith("logs/");
     results.recordCheck(
         damage + " " + key, outcomes, permitted.containsAll(outcomes) && isContained);
+    return outcomes.contains("error");
+  }
+
+  private void acceptLoss(String key, List<Response> expected) throws Exception {
+    String output =
+        Host.runCommand(
+            Host.LAUNCHER.toString(),
+            "accept-loss",
+            "--bucket=s3://cellfleet",
+            "--endpoint=http://127.0.0.1:" + bucket.getPort(),
+            key);
+    Multiset<String> outcomes =
+        ConcurrentHashMultiset.create(
+            runConcurrently(
+                expected.size(), index -> classifyRepairedCell(index, output, expected.get(index))));
+    results.recordCheck(
+        "after accept-loss",
+        outcomes,
+        Set.of("latest", "named", "only in the lost object").containsAll(outcomes));
+  }
+
+  private String classifyRepairedCell(int cellIndex, String output, Response expected)
+      throws InterruptedException {
+    String cell = ProbeClient.getCell(cellIndex);
+    Polling.waitUntil(
+        cell + " is served",
+        Duration.ofMinutes(1),
+        () -> sendRequest(cell + "/getStock", "").status() == 200);
+    long version = sendRequest(cell + "/getStock", "").version();
+    if (output.contains(cell + " ")) {
+      return version > expected.version() + 1 ? "named" : "version reused";
+    }
+    if (version == 0) {
+      return "only in the lost object";
+    }
+    return version >= expected.version() ? "latest" : "unnamed loss";
   }
 
   private String classifyCell(int cellIndex, String key, Response expected)

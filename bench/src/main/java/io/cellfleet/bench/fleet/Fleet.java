@@ -203,6 +203,10 @@ public final class Fleet implements AutoCloseable {
         .getNodeId();
   }
 
+  public boolean usesRelay() {
+    return processes != null && processes.usesRelay();
+  }
+
   public LocalProcesses getProcesses() {
     return requireNonNull(processes, "The processes of a remote fleet cannot be controlled");
   }

@@ -199,6 +199,10 @@ public final class LocalProcesses implements AutoCloseable {
     return script;
   }
 
+  boolean usesRelay() {
+    return network != null;
+  }
+
   public RelayNetwork getNetwork() {
     return requireNonNull(network, "The fleet was started without a relay");
   }

@@ -84,7 +84,9 @@ public final class RecordingClient implements AutoCloseable {
         ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
             .getMaxFileDescriptorCount();
     int nodeCount = fleet.getNodes().size();
-    long connectionLimit = Math.min(MAX_CONNECTIONS, fileLimit * 85 / 100 - nodeCount);
+    // A relay in this JVM has two more descriptors for each connection, and the nodes' connections.
+    long availableCount = fleet.usesRelay() ? fileLimit * 20 / 100 : fileLimit * 85 / 100;
+    long connectionLimit = Math.min(MAX_CONNECTIONS, availableCount - nodeCount);
     // A node's advertised address has a connection pool of its own.
     int poolCount = routeToOwner ? 2 * nodeCount : nodeCount;
     int connectionsPerNode = Math.clamp(connectionLimit / poolCount, 0, 8_192);

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.proto.PeerRequest;
+import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.spi.PeerResult;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
 import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
@@ -76,6 +79,45 @@ class BrokenLinkTest {
 
     assertCommandIsAppliedWithinOneSecond(1);
     assertCommandIsAppliedWithinOneSecond(2);
+  }
+
+  /** The command has no key of the client, so its first attempt is marked as the only one. */
+  @Test
+  void ignoresDirectAttemptThatArrivesAfterRelayedOneAndLaterCommand() {
+    PeerAddress ownerAddress = owner.node.getPeerAddress().orElseThrow();
+    List<PeerRequest> heldRequests = new ArrayList<>();
+    entry.transport =
+        (address, request) -> {
+          if (!address.equals(ownerAddress)) {
+            return fleet.deliverCall(address, request);
+          }
+          heldRequests.add(request);
+          return new CompletableFuture<>();
+        };
+    assertCommandIsAppliedWithinOneSecond(1);
+    assertCommandIsAppliedWithinOneSecond(2);
+
+    assertThat(heldRequests).anyMatch(request -> request.getForward().getSoleAttempt());
+    for (PeerRequest request : List.copyOf(heldRequests)) {
+      environment.loop.awaitResult(fleet.deliverCall(ownerAddress, request));
+    }
+
+    assertThat(owner.sendRequest(buildQuery(id)).getReply().getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void replacesOwnerThatStopsAnsweringWhileItsRelayStillDoes() {
+    breakLink(entry, owner, CompletableFuture::new);
+    assertCommandIsAppliedWithinOneSecond(1);
+    nodes.forEach(node -> breakLink(node, owner, CompletableFuture::new));
+    owner.kill();
+    long startNanos = environment.loop.readNanos();
+
+    CellResponse response = entry.sendRequest(buildCommand(id));
+
+    assertThat(response.getReply().getVersion()).as("%s", response).isEqualTo(2);
+    assertThat(Duration.ofNanos(environment.loop.readNanos() - startNanos))
+        .isLessThan(LeaseKeeper.TTL);
   }
 
   @Test
