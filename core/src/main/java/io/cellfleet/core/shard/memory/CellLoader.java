@@ -160,13 +160,48 @@ public final class CellLoader {
   }
 
   /**
-   * Loads {@code range}, unless it is being loaded, and passes on each cell that was not resident.
+   * Reads {@code range}, unless it is being loaded, and passes on each cell that this makes
+   * resident. Without memory for all of them, those are the cells with a recent command.
    */
   CompletableFuture<Void> loadInBackground(
       Shard shard, ShardId range, Consumer<ResidentCell> addedCells) {
-    return shard.getCache().getLoads().containsKey(range)
-        ? completedFuture(null)
-        : ignoreDamage(startLoad(shard, range, Priority.RECOVERY, addedCells));
+    if (shard.getCache().getLoads().containsKey(range)) {
+      return completedFuture(null);
+    }
+    long bytes = countBytes(shard, range);
+    if (fitsAllCells() && memory.getSpareBytes() > bytes) {
+      return ignoreDamage(startLoad(shard, range, Priority.RECOVERY, addedCells));
+    }
+    // Few states are built, so the peak is two copies of the range instead of three.
+    return ignoreDamage(
+        queue.registerLoad(
+            shard,
+            range,
+            () ->
+                queue.readContent(
+                    shard,
+                    range,
+                    bytes * 2 / 3,
+                    content -> loadRecentCells(shard, content, range, addedCells))));
+  }
+
+  /** An idempotency record shows a recent command. The other cells remain unloaded. */
+  private CompletableFuture<Void> loadRecentCells(
+      Shard shard, ShardContent content, ShardId range, Consumer<ResidentCell> addedCells) {
+    return content
+        .readMerged(scope, layers, range.getHashRange(), horizon, Priority.RECOVERY)
+        .thenCompose(changes ->
+            scope.compute(() ->
+                CellState.buildStates(
+                    changes.stream().filter(change -> !change.getReplies().isEmpty()).toList())))
+        .thenAccept(states -> {
+          states.forEach((id, state) -> {
+            if (!shard.getCache().isResident(id)) {
+              addedCells.accept(shard.getCache().addCell(id, state));
+            }
+          });
+          counters.increment(Counters.Event.RANGES_LOADED);
+        });
   }
 
   private static CompletableFuture<Void> ignoreDamage(CompletableFuture<Boolean> load) {

@@ -11,6 +11,7 @@ import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.IdempotencyRecords;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -99,14 +100,20 @@ final class ShardWarmer {
 
   private void startLoads() {
     progressByShard.entrySet().removeIf(entry -> isFinished(entry.getKey(), entry.getValue()));
-    progressByShard.forEach((shard, progress) -> {
-      if (runningCount < MAX_CONCURRENT_LOADS
-          && memory.hasRoomForOptionalLoad()
-          && savesLoads(shard, progress)) {
-        runningCount++;
-        scope.spawn(loadNextRange(shard, progress).thenRun(() -> runningCount--));
+    while (runningCount < MAX_CONCURRENT_LOADS && memory.hasRoomForOptionalLoad()) {
+      var next =
+          progressByShard.entrySet().stream()
+              .filter(entry ->
+                  savesLoads(entry.getKey(), entry.getValue())
+                      && !isFinished(entry.getKey(), entry.getValue()))
+              .max(Comparator.comparingDouble(entry -> computeMissDensity(entry.getKey(), entry.getValue())))
+              .orElse(null);
+      if (next == null) {
+        break;
       }
-    });
+      runningCount++;
+      scope.spawn(loadNextRange(next.getKey(), next.getValue()).thenRun(() -> runningCount--));
+    }
     if (!progressByShard.isEmpty()) {
       scope.schedule(CHECK_INTERVAL, this::startLoads);
     }
@@ -118,6 +125,10 @@ final class ShardWarmer {
         || shard.getCache().findFirstUnloadedHash(progress.nextHash).isEmpty()
         || (scope.hasElapsed(progress.arrivalNanos, OBSERVATION_PERIOD)
             && !savesLoads(shard, progress));
+  }
+
+  private static double computeMissDensity(Shard shard, Progress progress) {
+    return progress.missCount / (1.0 + shard.getRuns().getTotalBytes());
   }
 
   private static boolean savesLoads(Shard shard, Progress progress) {

@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Moves the shards of a fleet that stores three times its memory, of which the cells in use fill a
@@ -78,9 +80,13 @@ class FullCacheTest {
     assertThat(fleet.findCellOwnedBy("c", joined)).isNotEmpty();
   }
 
-  @Test
-  void claimAfterCrashLoadsTheCellsInUseWithFewReads() {
+  /** After 40 s the writes are in checkpoints, so only the first requests show the cells in use. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 40})
+  void claimAfterCrashLoadsTheCellsInUseWithFewReads(int delaySeconds) {
     Lists.partition(ACTIVE_IDS, 50).forEach(this::writeCells);
+    fleet.runSeconds(delaySeconds);
+    layerReadCount = 0;
     leaving.kill();
     fleet.runSeconds(1);
 
@@ -89,8 +95,11 @@ class FullCacheTest {
           .allMatch(response -> response.getReply().getVersion() == 2);
     }
 
-    // Half of the cells have moved, and a load of a single one needs at least one read.
-    assertThat(layerReadCount).isLessThan(ACTIVE_IDS.size() / 2);
+    // Half of the cells have moved. Loaded singly, each needs two reads or more.
+    assertThat(layerReadCount).isLessThan(ACTIVE_IDS.size() / 3);
+    // The dormant cells of the wide reads have displaced no cell in use, of either node.
+    fleet.runSeconds(5);
+    assertThat(countLoadsOfActiveCells(survivor)).isZero();
   }
 
   private static List<String> listIds(String prefix, int count) {
