@@ -30,7 +30,7 @@ the writer's shards with it. A fourth threshold would not help. Either the role 
 
 A later run of 60 VMs moved 882 shards away from slow nodes. A slow node now first loses only its weight, and with it the writer's role. It gives its shards away
 if it is still slow 20 s later, when all of its samples were taken without that role. A writer that was slow through its uploads thus keeps its shards, and so does a node after a
-burst of under 20 s. A machine that is really slow keeps them 20 s longer.
+burst of under 20 s. Timer lag does not come from uploads, so it needs no second stage. The first version delayed that case too, and failed `SlowMachineTest`.
 
 Not comparing a writer with its peers at all was rejected: a writer with a slow link would then keep the role, and delay every commit. **The change has not run on
 real machines,** and the log of that run does not say how many of the 882 shards left writers.

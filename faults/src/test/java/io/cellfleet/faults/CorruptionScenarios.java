@@ -111,7 +111,8 @@ class CorruptionScenarios extends FleetScenario {
     Multiset<String> outcomes =
         ConcurrentHashMultiset.create(
             runConcurrently(
-                expected.size(), index -> classifyRepairedCell(index, output, expected.get(index))));
+                expected.size(),
+                index -> classifyRepairedCell(index, output, expected.get(index))));
     results.recordCheck(
         "after accept-loss",
         outcomes,

@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
  * node fast again, so the result holds for minutes, and twice as long each time.
  *
  * <p>A log's writer can be slow only because of its uploads. A lower weight takes that role from
- * it, so the slowness is <em>confirmed</em> only by samples that were all taken afterwards.
+ * it, so the slowness is <em>confirmed</em> only by samples that were all taken afterwards, or by
+ * the timer lag alone.
  */
 final class SlownessDetector {
   private static final Logger logger = LoggerFactory.getLogger(SlownessDetector.class);
@@ -104,19 +105,10 @@ final class SlownessDetector {
             Math.max(
                 Quantiles.median().compute(peerRoundTrips),
                 Quantiles.median().compute(recentPeerRoundTrips));
-    boolean exceedsPeers =
-        scope.hasElapsed(startNanos, MIN_AGE)
-            && typicalNanos > 0
-            && roundTripNanos > MAX_RATIO * typicalNanos
-            && roundTripNanos - typicalNanos > MIN_DIFFERENCE.toNanos();
-    if (exceedsPeers
-        && slow
-        && !confirmed
-        && scope.hasElapsed(slowStartNanos, CONFIRMATION_DELAY)) {
-      logger.info("Round trips still take {} us, so the shards may move", roundTripNanos / 1_000);
-      confirmed = true;
-      changeListener.run();
-    } else if (exceedsPeers && !slow) {
+    if (!scope.hasElapsed(startNanos, MIN_AGE) || !exceedsTypical(roundTripNanos, typicalNanos)) {
+      return;
+    }
+    if (!slow) {
       logger.info(
           "Reducing the capacity weight: round trips take {} us, and those of peers {} us",
           roundTripNanos / 1_000,
@@ -125,6 +117,19 @@ final class SlownessDetector {
       scope.schedule(scope.addJitter(slowPeriod), () -> setSlow(false));
       slowPeriod = Comparators.min(slowPeriod.multipliedBy(2), MAX_SLOW_PERIOD);
     }
+    if (!confirmed
+        && (scope.hasElapsed(slowStartNanos, CONFIRMATION_DELAY)
+            || exceedsTypical(typicalNanos + computeMeanLagNanos(), typicalNanos))) {
+      logger.info("The slowness is not that of a log's writer, so the shards may move");
+      confirmed = true;
+      changeListener.run();
+    }
+  }
+
+  private static boolean exceedsTypical(long nanos, long typicalNanos) {
+    return typicalNanos > 0
+        && nanos > MAX_RATIO * typicalNanos
+        && nanos - typicalNanos > MIN_DIFFERENCE.toNanos();
   }
 
   private long computeMeanLagNanos() {

@@ -106,7 +106,9 @@ final class ShardWarmer {
               .filter(entry ->
                   savesLoads(entry.getKey(), entry.getValue())
                       && !isFinished(entry.getKey(), entry.getValue()))
-              .max(Comparator.comparingDouble(entry -> computeMissDensity(entry.getKey(), entry.getValue())))
+              .max(
+                  Comparator.comparingDouble(
+                      entry -> computeMissDensity(entry.getKey(), entry.getValue())))
               .orElse(null);
       if (next == null) {
         break;
