@@ -17,9 +17,11 @@ import urllib.error
 import urllib.parse
 import urllib.request
 from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from queue import Empty, Queue
 from threading import Thread
+from typing import Any
 
 import psycopg
 
@@ -111,22 +113,32 @@ def replace_null_characters(page: str) -> str:
     return JSON_ESCAPE.sub(lambda match: "\ufffd" if match[0] == "\\u0000" else match[0], page)
 
 
-def apply_page(connection: psycopg.Connection, page: str, previous_cursor: str | None) -> str:
-    """Applies the page that follows previous_cursor, and returns its cursor."""
-    fields = json.loads(page)
-    cursor: str = fields["cursor"]
+def apply_page(connection: psycopg.Connection, page: str, fields: dict[str, Any], previous_cursor: str | None) -> None:
+    """Applies the page that follows previous_cursor. fields is the parsed page."""
     with connection.transaction():
         advanced = connection.execute(
             "UPDATE feed_position SET cursor = %s, change_count = change_count + %s,"
             " complete_time = coalesce(%s::timestamptz, complete_time) WHERE cursor IS NOT DISTINCT FROM %s",
-            (cursor, len(fields["changes"]), fields.get("completeTime"), previous_cursor),
+            (fields["cursor"], len(fields["changes"]), fields.get("completeTime"), previous_cursor),
         )
         if advanced.rowcount != 1:
             sys.exit("Another sink has advanced feed_position; run only one for each database")
         connection.execute(LOAD_PAGE, (replace_null_characters(page),))
         connection.execute(APPLY_RESETS)
         connection.execute(APPLY_WRITES)
-    return cursor
+
+
+def follow_feed(connection: psycopg.Connection, node_urls: Iterator[str], cursor: str | None) -> None:
+    """Fetches each page while PostgreSQL applies the previous one."""
+    with ThreadPoolExecutor(max_workers=1) as executor:
+        applied: Future[None] | None = None
+        while True:
+            page = fetch_page(node_urls, cursor)
+            fields = json.loads(page)
+            if applied:
+                applied.result()
+            applied = executor.submit(apply_page, connection, page, fields, cursor)
+            cursor = fields["cursor"]
 
 
 def main() -> None:
@@ -139,9 +151,7 @@ def main() -> None:
         connection.execute(Path(__file__).with_name("schema.sql").read_bytes())
         # The lock waits for the last transaction of a killed sink, which may still be committing.
         row = connection.execute("SELECT cursor FROM feed_position FOR UPDATE").fetchone()
-        cursor: str | None = row[0] if row else None
-        while True:
-            cursor = apply_page(connection, fetch_page(node_urls, cursor), cursor)
+        follow_feed(connection, node_urls, row[0] if row else None)
 
 
 if __name__ == "__main__":

@@ -120,7 +120,10 @@ public final class FleetNode implements Node {
     this.rolloutStore =
         new RolloutObjectStore(new Bucket(scope, environment.store(), clock, counters));
     this.changeFeed =
-        new ChangeFeed(scope, new Bucket(scope, environment.store(), clock, counters));
+        new ChangeFeed(
+            scope,
+            new Bucket(scope, environment.store(), clock, counters),
+            environment.heap().getPlan());
   }
 
   /**

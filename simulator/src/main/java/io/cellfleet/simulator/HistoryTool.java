@@ -48,7 +48,7 @@ final class HistoryTool {
     var store = new SimulatedStore(world, loop, new SimulatedStore.Listener() {});
     scope = StoredCells.createScope(world, host, loop, store);
     bucket = StoredCells.createClient(scope, store);
-    feed = new ChangeFeed(scope, bucket);
+    feed = new ChangeFeed(scope, bucket, world.random().nextLogUniform(4 << 10, 4 << 20));
   }
 
   /** Runs {@code listener} once the setting is stored. */

@@ -53,6 +53,7 @@ final class HistoryWorkload {
   private final NavigableMap<Long, Consumer<Map<String, CellState>>> checksByDate = new TreeMap<>();
 
   private int backupCount;
+  private boolean isFinishing;
 
   HistoryWorkload(World world, ScriptCell scriptCell, CommittedHistory history, boolean faultFree) {
     this.world = world;
@@ -93,6 +94,7 @@ final class HistoryWorkload {
   /** Waits until every consumer has the bucket's state and the changes that led to it. */
   void finishHistory() {
     world.trace().printLine("phase", () -> "wait for the change feed");
+    isFinishing = true;
     long startNanos = world.queue().getNowNanos();
     while (!consumers.isEmpty()) {
       world.queue().runFor(5 * Nanos.SECOND);
@@ -125,9 +127,13 @@ final class HistoryWorkload {
             consumer.position = new FeedPosition.Snapshot("", "");
           }
           if (consumers.contains(consumer)) {
+            // With small pages, a consumer catches up only if it does not pause.
+            boolean hasBacklog = page.filter(read -> read.completeTime().isEmpty()).isPresent();
             readPage(
                 consumer,
-                world.random().nextLogUniform(100 * Nanos.MILLISECOND, 20 * Nanos.SECOND));
+                isFinishing && hasBacklog
+                    ? 0
+                    : world.random().nextLogUniform(100 * Nanos.MILLISECOND, 20 * Nanos.SECOND));
           }
         });
   }

@@ -1,5 +1,7 @@
 package io.cellfleet.cli.inspection;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.operator.Output;
 import io.cellfleet.core.operations.history.ChangeFeed;
@@ -14,6 +16,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -71,17 +75,23 @@ public final class ChangesCommand implements Runnable {
   @Override
   public void run() {
     try (BucketConnection connection = bucket.openConnection()) {
-      FeedPosition position = readPosition();
+      ChangeFeed feed =
+          connection.callBucket((scope, store) ->
+              completedFuture(new ChangeFeed(scope, store, ChangeFeed.MAX_PAGE_BYTES)));
+      Supplier<FeedPage> nextPage = requestPage(connection, feed, readPosition());
       while (true) {
-        FeedPage page = readPage(connection, position);
+        FeedPage page = nextPage.get();
+        boolean isLast = !follow && page.completeTime().isPresent();
+        if (!isLast) {
+          nextPage = requestPage(connection, feed, new FeedPosition.Cursor(page.cursor()));
+        }
         if (!printChanges(page)) {
           return;
         }
         saveCursor(page.cursor());
-        if (!follow && page.completeTime().isPresent()) {
+        if (isLast) {
           return;
         }
-        position = new FeedPosition.Cursor(page.cursor());
       }
     } catch (IOException failure) {
       throw new CommandException("cannot use --cursor-file %s: %s".formatted(cursorFile, failure));
@@ -102,9 +112,14 @@ public final class ChangesCommand implements Runnable {
     return new FeedPosition.Cursor(cursor);
   }
 
-  private FeedPage readPage(BucketConnection connection, FeedPosition position) {
-    return connection.callBucket((scope, store) ->
-        new ChangeFeed(scope, store).readPage(position, follow ? MAX_WAIT : Duration.ZERO));
+  /** Starts to read a page, so that printing the previous one overlaps it. The result blocks. */
+  private Supplier<FeedPage> requestPage(
+      BucketConnection connection, ChangeFeed feed, FeedPosition position) {
+    return connection.callBucket((_, _) -> {
+      CompletableFuture<FeedPage> page = feed.readPage(position, follow ? MAX_WAIT : Duration.ZERO);
+      Supplier<FeedPage> awaitPage = () -> connection.callBucket((_, _) -> page);
+      return completedFuture(awaitPage);
+    });
   }
 
   /** Returns false if stdout has been closed, so that the cursor must stay before the page. */

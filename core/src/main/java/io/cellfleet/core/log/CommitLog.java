@@ -74,6 +74,11 @@ public final class CommitLog {
     this.unsentRecords = LogBatch.newBuilder().setIncarnation(incarnation);
   }
 
+  /** Returns the epoch of a record that is appended next, in this task of the event loop. */
+  public long updateEpoch() {
+    return archiver.updateEpoch();
+  }
+
   /** Gives {@code record} the next sequence number and returns that number. */
   public long appendRecord(LogRecord.Builder record) {
     LogRecord numbered = archiver.addRecord(record.setSequence(++appendedSequence));

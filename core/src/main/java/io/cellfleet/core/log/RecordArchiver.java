@@ -111,12 +111,16 @@ public final class RecordArchiver {
         : archive.unarchivedRecords.element().getSequence();
   }
 
-  /** Returns {@code record} with the current epoch, and retains it for a chunk. */
-  LogRecord addRecord(LogRecord.Builder record) {
+  /** Must precede each change: no tick runs during a slow write of a chunk, or a process pause. */
+  long updateEpoch() {
     if (archive != null) {
-      // The tick does not run during a slow write of a chunk, or a pause of the process.
       clock.advanceTo(getPastSeconds());
     }
+    return clock.getEpoch();
+  }
+
+  /** Returns {@code record} with the current epoch, and retains it for a chunk. */
+  LogRecord addRecord(LogRecord.Builder record) {
     LogRecord stamped = record.setEpoch(clock.getEpoch()).build();
     appendedSequence = stamped.getSequence();
     if (archive != null && !stamped.hasTransfer()) {

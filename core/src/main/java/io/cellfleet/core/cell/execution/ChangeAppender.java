@@ -109,6 +109,7 @@ final class ChangeAppender {
       invocation.refuseRequest(CellErrors.buildOverloadResponse("unmerged layers of one shard"));
       return completedFuture(null);
     }
+    record.setRank(shard.assignRank(commitLog.updateEpoch()));
     long sequence = commitLog.appendRecord(record.setGeneration(shard.getGeneration()));
     admission.retainVersion(sequence, write.newState().countUnsharedBytes(cell.getAppliedState()));
     shard.applyChange(cell, write.newState(), write.change(), sequence);

@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.proto.ChangePosition;
 import io.cellfleet.core.proto.FeedCursor;
 import io.cellfleet.core.proto.SnapshotInfo;
+import io.cellfleet.core.spi.memory.MemoryPlan;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Frames;
@@ -20,10 +22,24 @@ import java.util.function.Supplier;
  *
  * <p>Invariant: a chain of cursors yields every committed change of the cells' code once, and each
  * cell's changes in version order.
+ *
+ * @param maxPageBytes bounds the changes of a page, and the objects that are read at once for it. A
+ *     page takes a fixed number of round trips, so this also bounds one consumer's rate.
  */
-public record ChangeFeed(TaskScope scope, Bucket bucket) {
+public record ChangeFeed(TaskScope scope, Bucket bucket, long maxPageBytes) {
+  public static final long MIN_PAGE_BYTES = 4 << 20;
+  public static final long MAX_PAGE_BYTES = 16 << 20;
+
   /** Stands for the object's key in the checksum of a cursor's frame. */
   private static final String CURSOR_KEY = "cursor";
+
+  /** Creates the feed of a node, whose pages are smaller if {@code memoryPlan} has a small heap. */
+  public ChangeFeed(TaskScope scope, Bucket bucket, MemoryPlan memoryPlan) {
+    this(
+        scope,
+        bucket,
+        Math.clamp(memoryPlan.getOperationBufferBytes() / 8, MIN_PAGE_BYTES, MAX_PAGE_BYTES));
+  }
 
   /**
    * Returns the next changes. If there are none, waits up to {@code maxWait} for some. Fails with
@@ -52,25 +68,28 @@ public record ChangeFeed(TaskScope scope, Bucket bucket) {
     return HistoryStatus.readStatus(scope, bucket);
   }
 
-  private static CompletableFuture<FeedPage> readPage(
+  private CompletableFuture<FeedPage> readPage(
       HistoryView view, FeedCursor cursor, Supplier<Duration> maxWait) {
     return view.explainMissingObject(
-            new PageReader(view, cursor, maxWait).readPage(),
-            current -> PageReader.checkCursor(current, cursor))
-        .thenCompose(page -> view.confirmCurrent().thenApply(_ -> page));
+        new PageReader(view, cursor, maxPageBytes, maxWait).readPage(),
+        current -> PageReader.checkCursor(current, cursor));
   }
 
   private static FeedCursor startCursor(HistoryView view, FeedCursor filter, boolean fromSnapshot) {
     FeedCursor.Builder cursor = filter.toBuilder().setHistoryId(view.store().keys().historyId());
     if (!fromSnapshot) {
-      return cursor.setManifestNumber(view.getLatestManifestNumber() + 1).build();
+      return cursor.setPosition(buildPositionAfter(view.getLatestManifestNumber())).build();
     }
     SnapshotInfo snapshot = view.head().getSnapshotsList().getLast();
     return cursor
         .setSnapshotEpoch(snapshot.getStartEpoch())
         .setSnapshotHash(0)
-        .setManifestNumber(snapshot.getStartManifest() + 1)
+        .setPosition(buildPositionAfter(snapshot.getStartManifest()))
         .build();
+  }
+
+  static ChangePosition buildPositionAfter(long manifestNumber) {
+    return ChangePosition.newBuilder().setManifestNumber(manifestNumber + 1).build();
   }
 
   /**

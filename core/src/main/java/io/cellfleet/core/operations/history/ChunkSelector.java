@@ -10,6 +10,7 @@ import io.cellfleet.core.proto.ChunkId;
 import io.cellfleet.core.proto.StreamPosition;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.history.ChunkWriter;
 import io.cellfleet.core.storage.history.HistoryKeys;
 import io.cellfleet.core.storage.history.HistoryStore;
 import java.util.LinkedHashSet;
@@ -87,7 +88,11 @@ record ChunkSelector(HistoryStore store, List<StreamPosition> streams) {
           if (missing.isEmpty()) {
             return completedFuture(
                 new Selection(
-                    epoch, listed.stream().filter(chunk -> chunk.getEpoch() <= epoch).toList()));
+                    epoch,
+                    listed.stream()
+                        .filter(chunk -> chunk.getEpoch() <= epoch)
+                        .sorted(ChunkWriter.ORDER)
+                        .toList()));
           }
           return page.isTruncated()
               ? listPages(request.continueAfter(page), watermark, listed)

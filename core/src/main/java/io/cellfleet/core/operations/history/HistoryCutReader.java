@@ -24,7 +24,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -169,7 +168,6 @@ public final class HistoryCutReader {
   private void addRecords(List<LogRecord> records) {
     records.stream()
         .filter(record -> !coverage.containsRecord(record))
-        .sorted(Comparator.comparing(EpochSelection::getPosition, EpochSelection.ORDER))
         .forEach(record -> addChange(record.getChange()));
   }
 

@@ -48,6 +48,7 @@ public final class Shard {
   private final Set<String> damagedKeys = new HashSet<>();
   private long skippedPurgeDateSeconds;
   private int mergeableRunCount;
+  private long firstChangeEpoch = Long.MAX_VALUE;
   private CompletableFuture<Void> unfrozen = completedFuture(null);
 
   Shard(Versioned<OwnershipRecord> record, CellCache cache) {
@@ -103,6 +104,15 @@ public final class Shard {
 
   public long getHeapBytes() {
     return cache.getHeapBytes() + getUncheckpointedBytes();
+  }
+
+  /**
+   * Returns the {@code LogRecord.rank} of a change that is appended in {@code epoch}. No change of
+   * an earlier owner has a greater epoch than this owner's first, so later epochs need no rank.
+   */
+  public long assignRank(long epoch) {
+    firstChangeEpoch = Math.min(firstChangeEpoch, epoch);
+    return epoch != 0 && epoch == firstChangeEpoch ? getGeneration() : 0;
   }
 
   /**

@@ -2,7 +2,6 @@ package io.cellfleet.core.storage.history;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Multimaps;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.WeightedSemaphore;
 import io.cellfleet.core.proto.ArchiveProgress;
@@ -14,7 +13,10 @@ import io.cellfleet.core.storage.layer.Batches;
 import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.layer.LogRecords;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -25,6 +27,16 @@ import java.util.concurrent.CompletableFuture;
  * records.
  */
 public record ChunkWriter(HistoryStore store, LayerStore layers, String incarnation) {
+  /**
+   * Puts each cell's changes in version order. Two incarnations never change one cell with the same
+   * epoch and rank.
+   */
+  public static final Comparator<ChunkId> ORDER =
+      Comparator.comparingLong(ChunkId::getEpoch)
+          .thenComparingLong(ChunkId::getRank)
+          .thenComparing(ChunkId::getIncarnation)
+          .thenComparingLong(ChunkId::getIndex);
+
   private static final long CHUNK_BYTES = 2 << 20;
   private static final long MAX_BUFFERED_BYTES = 8 << 20;
 
@@ -56,20 +68,26 @@ public record ChunkWriter(HistoryStore store, LayerStore layers, String incarnat
 
   private List<Chunk> partitionRecords(long firstIndex, List<LogRecord> records) {
     List<Chunk> chunks = new ArrayList<>();
-    Multimaps.asMap(Multimaps.index(records, LogRecord::getEpoch))
-        .forEach((epoch, epochRecords) -> {
-          for (List<LogRecord> batch :
-              Batches.partitionByBytes(epochRecords, LogRecords::getChangeBytes, CHUNK_BYTES)) {
-            ChunkId id =
-                ChunkId.newBuilder()
-                    .setEpoch(epoch)
-                    .setIncarnation(incarnation)
-                    .setIndex(firstIndex + chunks.size())
-                    .setChangeBytes(Math.toIntExact(LogRecords.sumChangeBytes(batch)))
-                    .build();
-            chunks.add(new Chunk(id, batch));
-          }
-        });
+    Map<ChunkId, List<LogRecord>> groups = new TreeMap<>(ORDER);
+    for (LogRecord record : records) {
+      groups
+          .computeIfAbsent(
+              ChunkId.newBuilder().setEpoch(record.getEpoch()).setRank(record.getRank()).build(),
+              _ -> new ArrayList<>())
+          .add(record);
+    }
+    groups.forEach((group, groupRecords) -> {
+      for (List<LogRecord> batch :
+          Batches.partitionByBytes(groupRecords, LogRecords::getChangeBytes, CHUNK_BYTES)) {
+        ChunkId id =
+            group.toBuilder()
+                .setIncarnation(incarnation)
+                .setIndex(firstIndex + chunks.size())
+                .setChangeBytes(Math.toIntExact(LogRecords.sumChangeBytes(batch)))
+                .build();
+        chunks.add(new Chunk(id, batch));
+      }
+    });
     return chunks;
   }
 

@@ -15,7 +15,7 @@ public record HistoryKeys(long historyId) {
   private static final HexFormat HEX = HexFormat.of();
   private static final int NUMBER_DIGITS = 12;
   private static final Pattern CHUNK_NAME =
-      Pattern.compile("([0-9a-f]{12})-([0-9a-f]{16})-([0-9a-f]{12})-([0-9a-f]{8})");
+      Pattern.compile("([0-9a-f]{12})-([0-9a-f]{16})-([0-9a-f]{12})-([0-9a-f]{8})-([0-9a-f]{12})");
   private static final Pattern ANY_KEY =
       Pattern.compile(PREFIX + "[0-9a-f]{16}/(head|(chunks|manifests|snapshots)/[0-9a-f]{12}.*)");
 
@@ -56,7 +56,9 @@ public record HistoryKeys(long historyId) {
         + "-"
         + formatNumber(chunk.getIndex())
         + "-"
-        + HEX.toHexDigits(chunk.getChangeBytes());
+        + HEX.toHexDigits(chunk.getChangeBytes())
+        + "-"
+        + formatNumber(chunk.getRank());
   }
 
   /** {@code key} has the prefix of {@link #getChunkPrefix}. */
@@ -69,6 +71,7 @@ public record HistoryKeys(long historyId) {
                 .setIncarnation(matcher.group(2))
                 .setIndex(HexFormat.fromHexDigitsToLong(matcher.group(3)))
                 .setChangeBytes(HexFormat.fromHexDigits(matcher.group(4)))
+                .setRank(HexFormat.fromHexDigitsToLong(matcher.group(5)))
                 .build())
         : Optional.empty();
   }

@@ -35,7 +35,8 @@ class ChangeFeedTest {
   private final TestFleet fleet = new TestFleet();
   private final TestEnvironment environment = fleet.environment;
   private final Bucket bucket = environment.createBucket();
-  private final ChangeFeed feed = new ChangeFeed(environment.scope, bucket);
+  private final ChangeFeed feed =
+      new ChangeFeed(environment.scope, bucket, ChangeFeed.MIN_PAGE_BYTES);
   private FeedPosition position = new FeedPosition.Snapshot("", "");
   private int pageCount;
 
@@ -83,6 +84,51 @@ class ChangeFeedTest {
         .filteredOn(change -> change.id().equals("cell2"))
         .extracting(FeedChange::version)
         .containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void readsEachChunkOnceIfEpochExceedsPage() {
+    TestNode node = startWithHistory(Duration.ofHours(6));
+    for (int index = 0; index < 1_000; index++) {
+      var _ = node.node.handleClientRequest(buildWrite("cell" + index, 20_000).build());
+      environment.loop.runFor(Duration.ofMillis(1));
+    }
+    fleet.runSeconds(10);
+    List<String> readKeys = new ArrayList<>();
+    environment.store.handler =
+        request -> {
+          if (request instanceof StoreRequest.Get get && get.key().contains("/chunks/")) {
+            readKeys.add(get.key());
+          }
+          return environment.store.applyRequest(request);
+        };
+
+    List<FeedChange> changes = readChanges();
+
+    assertThat(changes).hasSize(1_000);
+    assertThat(changes.stream().map(FeedChange::time).distinct().count()).isLessThan(3);
+    assertThat(readKeys).containsExactlyInAnyOrderElementsOf(listKeys("/chunks/"));
+  }
+
+  @Test
+  void ordersChangesOfTwoOwnersInOneEpoch() {
+    TestNode source = startWithHistory(Duration.ofHours(6));
+    int writeCount = 0;
+    // The incarnations are random, so some targets sort before their sources.
+    for (int index = 0; index < 8; index++) {
+      TestNode target = fleet.startNode("node" + index);
+      CompletableFuture<?> drained = source.node.drain();
+      while (!drained.isDone()) {
+        writeCell(target, "cell", 1);
+        writeCount++;
+        environment.loop.runFor(Duration.ofMillis(20));
+      }
+      source.stop();
+      source = target;
+    }
+    fleet.runSeconds(10);
+
+    assertThat(readChanges()).hasSize(writeCount).extracting(FeedChange::version).isSorted();
   }
 
   @Test
