@@ -36,6 +36,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Slow machines](slow-machines.md)
 - [Takeover in about a second](takeover.md)
 - [The failure of a log's writer](writer-takeover.md)
+- [Claims that are prepared during the recovery](prepared-claims.md)
 - [One state machine per peer, and relays](liveness.md)
 - [A cold start under load](cold-start.md)
 - [Telling a bucket from its copy](fleet-identity.md)

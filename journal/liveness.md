@@ -91,6 +91,32 @@ Nodes that drain together first take the successors in their own zones. Without 
 the nodes by zone. With three zones and node ids that alternate between them, every drain used to cross zones; now only each zone's first does. `ZoneTest` has the
 choice, and the loss of a zone during two drains. The bytes were not measured.
 
+## Independent check
+
+A model that had not written this code read it, and then forced these faults in the simulator. Each row has 4-8 seeds. Times are until all 400 cells have acknowledged a write.
+
+| Fault | Found | Cause | Now |
+| --- | --- | --- | --- |
+| Two of three zones lose each other; 12 nodes | 1.2-2.1 s | Both relays of a search had lost the peer too, and the next search came 1 s later | 0.4 s. Searches back off from 125 ms |
+| One peer alone reaches a node | 8 s, or a fence after 1.7-2.8 s | A node tries only its 8 successors as relays | 0.6-0.7 s. A status names the relay that works in the other direction |
+| The store loses 40-60% of all requests for 30 s | A healthy node was fenced in 7 of 28 runs, each time with 34-43 moves | An observer whose one probe or last renewals had succeeded blamed the peer | None in 16 runs at 50-60% |
+| A cut-off node on which no vote succeeds | 2.0 and 3.1 s in its test, which had passed by chance | Its renewals every 0.4 s and its segments defeated the fence and the seals | It suspends its writes a second time. Under 2 s in 7 of 8 runs; a log's writer took 2.7 s |
+
+An observer that the store has failed within 5 s now abstains on a peer's silent store, and gives the lease of a responsive peer 15 s. So a node that alone loses the store during a
+partial outage is replaced that much later. A cut-off node also polls its lease, because the requests that have entered there wait until it learns of its fence.
+
+These held:
+
+- A direct attempt that arrives after its relayed repeat, and after a later command, changes nothing. The receiver's incarnation is inside the relayed bytes, so no other node can answer.
+- A node that pauses or crashes while most peers reach it through relays is fenced after 320-500 ms. A relay passes on only the target's own answers.
+- Nobody was fenced and no shard moved in 20 outages of 0.2-1.1 s in a row, with 90% of requests lost or throttled, or if the nodes regained the store up to 3 s apart.
+- The existing tests of takeovers are as strict as in 60a4fa4.
+
+After an outage that drops requests silently, the last cell is served 3-5.6 s after its end, probably because the timeout of a lost request has by then doubled to 5 s. That was left as it is.
+
+`keepsOneOrderThroughBrokenLinks` passed unchanged on eight free cores. Its descriptors ran out because the load's client took 85% of them, and the proxy in the same JVM needs two more for each
+connection. The client now takes 20% if there is a proxy.
+
 ## Not done
 
 A node that answers its peers but cannot call them is still found only by `IsolationDetector`, after 4-7 s. Its own cells are served

@@ -1,6 +1,6 @@
 # Takeover in about a second
 
-[liveness.md](liveness.md) adds relays, and a rule for a node that is cut from its peers.
+[liveness.md](liveness.md) adds relays, and a rule for a node that is cut from its peers. [prepared-claims.md](prepared-claims.md) takes the claim off the requests' path.
 
 **Decision.** One ring neighbour sends heartbeats, a majority confirms a suspicion, and the takeover needs five serial store
 requests. A standby copy of the roll-ups was built and removed.
