@@ -18,12 +18,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Runs {@code bin/cellfleet node} with the launcher's JVM options and a small heap. */
@@ -60,22 +62,25 @@ class NodeCommandIT {
     assertThat(queryCell("cart/hot/listItems").headers().firstValue("Cell-Version")).hasValue("0");
     node.destroy();
     assertThat(waitForExit(0)).containsOnlyOnce("Joined as").doesNotContain("warm-up", "ERROR");
+    assertThat(listKeys()).filteredOn(key -> key.startsWith("leases/")).hasSize(1);
   }
 
   @Test
-  void acquiresLeaseDuringWarmUpAndRetiresItAtSigterm() throws Exception {
+  void storesOnlyItsJoinDuringWarmUpAndRetiresAtSigterm() throws Exception {
     startNode("--warm-up=1h");
-    waitUntil(() ->
-        !JsonMapper.shared()
-            .readTree(fetchAdminRoute("/v1/node").body())
-            .path("incarnation")
-            .asString("")
-            .isEmpty());
+    waitUntil(() -> listKeys().stream().anyMatch(key -> key.startsWith("members/")));
+    JsonNode report = JsonMapper.shared().readTree(fetchAdminRoute("/v1/node").body());
+    String incarnation = report.required("incarnation").asString();
+    assertThat(report.required("ownedShardCount").asInt()).isZero();
     assertThat(fetchAdminRoute("/readyz").statusCode()).isEqualTo(503);
 
     node.destroy();
 
-    assertThat(waitForExit(0)).contains("it has retired").doesNotContain("ERROR");
+    assertThat(waitForExit(0)).contains("it has retired").doesNotContain("warm-up", "ERROR");
+    assertThat(listKeys())
+        .filteredOn(
+            key -> !key.matches("probes/.*|settings|(members|versions/leases)/" + incarnation))
+        .containsExactlyInAnyOrder("leases/" + incarnation, "schema", "shards/s");
   }
 
   @Test
@@ -166,6 +171,14 @@ class NodeCommandIT {
 
   private static void waitUntil(Callable<Boolean> condition) {
     await().atMost(TIMEOUT).ignoreExceptionsInstanceOf(IOException.class).until(condition);
+  }
+
+  private List<String> listKeys() throws Exception {
+    return Pattern.compile("<Key>(.*?)</Key>")
+        .matcher(fetchUrl(store.getEndpoint().resolve("/cellfleet?list-type=2")).body())
+        .results()
+        .map(match -> match.group(1))
+        .toList();
   }
 
   private HttpResponse<String> queryCell(String path) throws Exception {
