@@ -114,3 +114,11 @@ after 34 s, and its first 10,000 reads took over 20 s.
    design, which [now backs off](paired-commits.md#a-link-that-is-too-slow). The run has not been repeated.
 2. **The writer's own shards did not stand out** this time. The slowest machines did.
 3. Nodes still left a shared log 11,500 times during the preload, because its writer refused a batch, and 882 shards moved away from slow nodes.
+
+## After compression, and with a writer without shards
+
+### The question
+
+The second run was bound by the writer's link. Since then the writer [compresses](log-bytes.md) its repeated records, backs off on a slow link, and
+[owns no shards](writer-takeover.md#a-writer-without-shards). One machine of 32 cores is still saturated by this load, so it cannot show their effect.
+Does the store's stage now stay at 55-60 ms through the deploy, and what sets the tail then?
