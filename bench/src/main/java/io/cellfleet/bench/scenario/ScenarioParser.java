@@ -23,7 +23,7 @@ import java.util.function.Function;
 public final class ScenarioParser {
   /** The syntax of every step. */
   public static final String SYNTAX =
-      "warmup:TIME, steady:TIME, rate:FACTOR:TIME, noisy:RATE:BYTES:TIME, contend:THREADS:STEP, find-peak:FACTOR:TIME, deploy[:NODES[:BATCH]][+FAULT@TIME...], surge[:COUNT], add:NODES[:TIME], remove:NODES[:TIME], kill[:NODES[:DOWNTIME]], terminate[:NODES], pause:TIME[:NODES], lose:TIME[:NODES], stutter:TIME[:NODES], cut:TIME[:NODES], cut-peers:TIME[:NODES], cut-link:TIME[:NODES], isolate:TIME[:NODES], delay:TIME[:NODES], kill-writer[:DOWNTIME], FAULT-writer:TIME, outage:TIME, errors:SHARE:TIME, lost-responses:SHARE:TIME, backup[:BUCKET], observe:NAME:TIME, observe-deploy[:TIMEOUT[:NODE_TIMEOUT]], observe-restart[:TIMEOUT]";
+      "warmup:TIME, steady:TIME, rate:FACTOR:TIME, noisy:RATE:BYTES:TIME, contend:THREADS:STEP, find-peak:FACTOR:TIME, deploy[:NODES[:BATCH]][+FAULT@TIME...], surge[:COUNT], add:NODES[:TIME], remove:NODES[:TIME], kill[:NODES[:DOWNTIME]], terminate[:NODES], pause:TIME[:NODES], lose:TIME[:NODES], stutter:TIME[:NODES], cut:TIME[:NODES], cut-peers:TIME[:NODES], cut-link:TIME[:NODES], isolate:TIME[:NODES], delay:TIME[:NODES], kill-writer[:DOWNTIME], FAULT-writer:TIME, outage:TIME, errors:SHARE:TIME, lost-responses:SHARE:TIME, throttle:WRITES:READS:TIME, backup[:BUCKET], observe:NAME:TIME, observe-deploy[:TIMEOUT[:NODE_TIMEOUT]], observe-restart[:TIMEOUT]";
 
   private final Queue<String> tokens;
   private final Function<String, Duration> durationParser;
@@ -140,6 +140,11 @@ public final class ScenarioParser {
           new Step.StoreFault(EventType.STORE_CUT, Map.of("unavailable", true), parseDuration(""));
       case "errors" -> parsePartialFault("errorRate");
       case "lost-responses" -> parsePartialFault("lostResponseRate");
+      case "throttle" ->
+          new Step.StoreFault(
+              EventType.STORE_DEGRADED,
+              Map.of("writeRate", parseNumber(1_000_000), "readRate", parseNumber(1_000_000)),
+              parseDuration(""));
       case "backup" -> new Step.Backup(requireNonNullElse(tokens.poll(), "cellfleet"));
       case "observe" -> new Step.Observe(parseName(), parseDuration(""));
       case "observe-deploy" -> new Step.ObserveDeploy(parseDuration("30m"), parseDuration("60s"));

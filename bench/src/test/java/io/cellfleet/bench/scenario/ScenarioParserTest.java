@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellfleet.bench.fleet.FleetOptions;
+import io.cellfleet.bench.history.EventType;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,7 +33,8 @@ class ScenarioParserTest {
   void parsesArgumentsAndDefaults() {
     assertThat(
             parseScenario(
-                " Rate:2:10s, deploy:3,kill,kill:all:0s,kill-writer,pause-writer:8s,", LOCAL))
+                " Rate:2:10s, deploy:3,kill,kill:all:0s,kill-writer,pause-writer:8s,throttle:300:500:5s,",
+                LOCAL))
         .extracting(Step::action)
         .containsExactly(
             new Step.Load(2, Duration.ofSeconds(10)),
@@ -46,7 +49,11 @@ class ScenarioParserTest {
             new Step.NodeFault(
                 FaultKind.KILL, Step.NodeSelection.LOG_WRITERS, 1, Duration.ofSeconds(5)),
             new Step.NodeFault(
-                FaultKind.PAUSE, Step.NodeSelection.LOG_WRITERS, 1, Duration.ofSeconds(8)));
+                FaultKind.PAUSE, Step.NodeSelection.LOG_WRITERS, 1, Duration.ofSeconds(8)),
+            new Step.StoreFault(
+                EventType.STORE_DEGRADED,
+                Map.of("writeRate", 300.0, "readRate", 500.0),
+                Duration.ofSeconds(5)));
   }
 
   @Test
@@ -103,6 +110,7 @@ class ScenarioParserTest {
         "pause-writer:1s:2",
         "observe:../name:5s",
         "errors:30:5s",
+        "throttle:300:5s",
         "rate:nan:5s",
         "noisy:400:5s",
         "contend:6",
