@@ -148,6 +148,7 @@ failures follow, as they were written at the time; a note at the top says what a
 
 - [The baseline](baseline.md)
 - [Where the time of the main job goes](where-time-goes.md)
+- [The workload sale: 100 million cells through a deploy](sale.md)
 - [Performance on one machine](single-machine-performance.md)
 - [Faults and growth on real machines](real-machines.md)
 - [Configuring workerd for the comparison](workerd.md)

@@ -47,7 +47,7 @@ a fleet, and deleting an old backup, which is how its data is erased, would brea
 | Publishing a large merge range by range | An upper file spans many ranges, so it would need logical bounds, and would then hold bytes that no purge finds. A handoff now discards at most one merge of a shard |
 | A ratio of 4 for every run, as before | About 20 rewrites per byte at 1 GiB, by calculation. A ratio of 1 above the oldest run needs about half of that |
 | A bitmap of purged ranges instead of hashes | It cannot use the filters, so it rewrites a file of every run |
-| Stalling flushes while merges lag | A stalled flush pins the log, which refuses the commands of every shard. Runs therefore accumulate if a shard is written faster than it can be merged, and its loads slow down |
+| Stalling flushes while merges lag | A stalled flush pins the log, which refuses the commands of every shard. A shard with 128 unmerged runs refuses its own commands instead |
 
 ## Measurements
 
@@ -92,7 +92,7 @@ and subscriptions. Three nodes, the store and the generator shared eight cores. 
 With the indexes sent in each handoff, a deploy cost 1.05 GETs per dormant cell (4,581 for 4,355), and its drains took 1.4 and 4.0 s. That run had the same
 dormant cells, but only 200 warm requests/s and three cores, so its latencies are not comparable.
 
-The 1.07 depends on the seeded data, in which 5% of the cells have a change in a second run. The full `sale-three`, with 55 GB, was not run.
+The 1.07 depends on the seeded data, in which 5% of the cells have a change in a second run. [Later runs](sale.md) have larger fleets.
 
 **Conversion.** Three nodes of 60a4fa4 with 1.1 GB were upgraded one by one and finalized under 116 requests/s. They rewrote the 1.1 GB once, within 100 s,
 with no refusal and no wrong answer.
@@ -107,9 +107,32 @@ with no refusal and no wrong answer.
   each merge step, which emptied a full cache of its cells in use. Now both take from one buffer, and evict only for what does not fit.
 - **A handoff dropped the indexes.** The target read one per file, which made 1.8 GETs per dormant cell during a deploy. The source now sends them.
 
+## Independent check
+
+A model that had not written the code read the merges, purges, splits, sweeps, filters, page loads and backups, and found no lost, stale or resurrected cell.
+
+`LayerRaceTest` then ran them with blocks of 256 bytes, so that shards have many files and large cells many pages. Unlike the simulator's cell, its cells read, scan in both directions and write a few scattered keys.
+Crashes, drains that are cut short, splits, failing store requests, incremental backups, the finalization and temporary damage occur at random. It checks each reply against a sequential model, that no listed layer is deleted,
+that no unlisted one remains, and that neither the bucket nor the backup has a value of a deleted cell.
+
+All 60 seeds passed. Each has about 9,000 calls, 130-490 merges, 12-84 purges and 330-1,750 page loads. Without `page_deletes_cell`, the one seed of CI fails. The first version failed several seeds, because it did not
+allow for a backup's wait for expiring replies. [The conversion under load](sale.md#conversion-under-load) held too.
+
+Both known gaps were closed:
+
+| Gap | Now | Rejected |
+| --- | --- | --- |
+| One damaged file stopped all purges of its shard | A purge skips the cells that the file's filter admits. A purge of all cells merges the hashes outside the file's range, and keeps the other changes in their order. The skipped cells stay pending, and are due again after a repair | Merging across the damaged file: a cell's changes would have a gap |
+| Nothing slowed writers while merges lagged | A shard with 128 runs above its newest damaged one answers commands with 429. A shard under the load of `sale` has 6 | A limit for the whole node: one bulk import would stop all tenants |
+
+A small damaged file of a newer run can span its whole shard. It then still blocks a purge of more than 256 cells, as does any damaged layer of format 1 that spans its shard.
+
+Four tests had become looser with cell files. `LayerSweeperTest` again bounds the time until a replaced layer is deleted, `AbandonedMergeTest` again has large merges in six shards, `TransferBuilderTest` again
+has the exact purge date, and `BackupCommandsIT` restores from a full backup as well as from an incremental one.
+
 ## Open
 
 - A damaged index fails all cells of its file, up to 8 MiB, where a damaged block fails 64 KiB.
-- A damaged layer still stops its shard's purges and splits, and a shard is now up to 24 times as large.
+- A damaged layer still stops its shard's splits and the merges of older runs, and a shard is now up to 24 times as large.
 - After a crash, the new owner reads one index per file, about 50 a second. Meanwhile a cold request takes one more round trip.
 - A shard with more than 256 pending deletions is rewritten in every backup, incremental or not.

@@ -52,7 +52,7 @@ A cell that is wholly resident pays one small object per call, and one per scan.
 
 The simulator's test cell catches the error and continues with an empty state. Four mutations are detected within 5 seeds: accepting that result, reading a missing range as
 empty, omitting logged changes from a page, and filling beyond a page's end. That cell scans its whole state before each write, so `PagedCellTest` and
-`PagedTableTest` cover writes to partly resident cells.
+`PagedTableTest` cover writes to partly resident cells. An [independent check](cell-files.md#independent-check) added `LayerRaceTest`, which does so under faults.
 
 Four older tests assumed that any query loads the whole cell. Their methods now read the large value.
 
