@@ -356,14 +356,14 @@ public final class Simulation {
         world.queue().runFor(World.MAX_DELAY_NANOS);
       }
     }
-    if (corruption.getDamagedKey().isEmpty()) {
+    if (corruption.getDamagedKeys().isEmpty()) {
       finalization.waitUntilUpgraded();
     }
     world.trace().printLine("phase", () -> "wait for stable ownership");
     convergence.waitUntilOwnershipIsStable();
     new FailoverDeadline(world, fleet, clients, faultInjector).runFailover(scenario);
     convergence.waitUntilNodesAreReady();
-    if (scenario.soak() && corruption.getDamagedKey().isEmpty()) {
+    if (scenario.soak() && corruption.getDamagedKeys().isEmpty()) {
       world.trace().printLine("phase", () -> "soak");
       bucketGrowth.runSoak();
     }
@@ -374,7 +374,7 @@ public final class Simulation {
     clients.stopTraffic();
     crashEveryNode();
     if (scenario.faultKinds().contains(FaultKind.OBJECT_CORRUPTION)
-        && corruption.getDamagedKey().isEmpty()) {
+        && corruption.getDamagedKeys().isEmpty()) {
       corruption.damageObject();
     }
     startNodes(world.random().nextInt(1, 4));

@@ -29,6 +29,10 @@ public final class Bucket {
     return replayedKeys;
   }
 
+  public int getPageSize() {
+    return pageSize;
+  }
+
   public DateErrors getDateErrors() {
     return dateErrors;
   }

@@ -32,6 +32,10 @@ public enum Choice {
 
   // ObjectCorruption
   DAMAGED_KEY_FILE,
+  DAMAGED_BUSY_LOG,
+  ONE_SEGMENT,
+  INNER_SEGMENTS,
+  LAST_SEGMENTS,
 
   // FaultInjector
   LONG_FAULTS,

@@ -332,17 +332,32 @@ public final class FaultInjector {
 
   /** Damages one object, sometimes after a completed recovery and sometimes just before one. */
   private void corruptObject(NodeProcess target) {
-    if (random.nextBoolean(0.3)) {
+    // With fewer keys per page, the two listings of a repair alone exceed Convergence's timeout.
+    if (corruption.getDamagedKeys().isEmpty()
+        && world.bucket().getPageSize() >= 20
+        && random.drawChoice(Choice.DAMAGED_BUSY_LOG, 0.2)
+        && !random.isForced(Choice.DAMAGED_KEY_FILE)) {
+      damageBusyLog(target);
+    } else if (random.nextBoolean(0.3)) {
       crashProcess(FaultKind.CRASH, target);
-      if (corruption.getDamagedKey().isEmpty()) {
+      if (corruption.getDamagedKeys().isEmpty()) {
         schedule.endAllFaults();
         world.queue().runFor(30 * Nanos.SECOND);
       }
-    } else if (corruption.getDamagedKey().isEmpty()) {
+    } else if (corruption.getDamagedKeys().isEmpty()) {
       corruption.damageObject();
       pickProcesses(random.nextInt(fleet.getProcesses().size() + 1))
           .forEach(process -> crashProcess(FaultKind.CRASH, process));
     }
+  }
+
+  /** Crashes every node during a burst of writes, so that the recoveries need the segments. */
+  private void damageBusyLog(NodeProcess target) {
+    long burstNanos = random.nextLogUniform(200 * Nanos.MILLISECOND, 2 * Nanos.SECOND);
+    clients.sendWriteBurst(target, 0, burstNanos);
+    world.queue().runFor(random.nextLong(burstNanos / 2, burstNanos * 5 / 4));
+    corruption.damageSegments();
+    injectFault(FaultKind.CRASH_ALL, target, 0);
   }
 
   private long drawDateOffsetSeconds() {

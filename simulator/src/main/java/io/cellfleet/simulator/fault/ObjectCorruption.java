@@ -10,9 +10,8 @@ import io.cellfleet.simulator.environment.World;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 
-/** Deletes, truncates or flips a bit of one object per simulation. */
+/** Deletes, truncates or flips a bit of one object per simulation, or of consecutive segments. */
 public final class ObjectCorruption {
   private static final List<String> PREFIXES =
       List.of(
@@ -32,14 +31,14 @@ public final class ObjectCorruption {
   }
 
   private final World world;
-  private Optional<String> damagedKey = Optional.empty();
+  private List<String> damagedKeys = List.of();
 
   public ObjectCorruption(World world) {
     this.world = world;
   }
 
-  public Optional<String> getDamagedKey() {
-    return damagedKey;
+  public List<String> getDamagedKeys() {
+    return damagedKeys;
   }
 
   /** Damages an object under a random prefix. No recovery may be in progress. */
@@ -60,22 +59,37 @@ public final class ObjectCorruption {
       }
       prefix = KeyFileFormat.PREFIX;
     }
-    String key = random.pickElement(findCandidates(prefix, damage));
-    ByteString body = Objects.requireNonNull(world.bucket().getObjects(prefix).remove(key)).body();
-    switch (damage) {
-      case DELETE -> {}
-      case TRUNCATE ->
-          world.bucket().putObject(key, body.substring(0, random.nextInt(body.size())));
-      case FLIP_BIT -> {
-        byte[] bytes = body.toByteArray();
-        bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-        world.bucket().putObject(key, ByteString.copyFrom(bytes));
-      }
+    damageObjects(prefix, List.of(random.pickElement(findCandidates(prefix, damage))), damage);
+  }
+
+  /** Damages segments of the longest log. No recovery may be in progress. */
+  void damageSegments() {
+    List<String> keys = new SegmentSelector(world).selectKeys();
+    if (!keys.isEmpty()) {
+      damageObjects("logs/", keys, world.random().pickElement(List.of(Damage.values())));
     }
-    damagedKey = Optional.of(key);
+  }
+
+  private void damageObjects(String prefix, List<String> keys, Damage damage) {
+    SeededRandom random = world.random();
+    for (String key : keys) {
+      ByteString body =
+          Objects.requireNonNull(world.bucket().getObjects(prefix).remove(key)).body();
+      switch (damage) {
+        case DELETE -> {}
+        case TRUNCATE ->
+            world.bucket().putObject(key, body.substring(0, random.nextInt(body.size())));
+        case FLIP_BIT -> {
+          byte[] bytes = body.toByteArray();
+          bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+          world.bucket().putObject(key, ByteString.copyFrom(bytes));
+        }
+      }
+      world.trace().printLine("fault", () -> "corruption " + damage + " " + key);
+    }
+    damagedKeys = keys;
     // The damage is permanent, so this fault never ends.
     world.faults().startFault(FaultKind.OBJECT_CORRUPTION, 1);
-    world.trace().printLine("fault", () -> "corruption " + damage + " " + key);
     world.trace().addToCounter("corruption " + damage + " " + prefix, 1);
   }
 

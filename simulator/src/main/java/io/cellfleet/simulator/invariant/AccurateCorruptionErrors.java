@@ -7,6 +7,7 @@ import io.cellfleet.simulator.fault.ObjectCorruption;
 import io.cellfleet.simulator.fleet.FleetInvariant;
 import io.cellfleet.simulator.history.Attempt;
 import io.cellfleet.simulator.history.InvariantViolation;
+import java.util.List;
 
 /** {@code DATA_CORRUPT} occurs only after an object was damaged, and it names that object. */
 public final class AccurateCorruptionErrors implements FleetInvariant {
@@ -22,17 +23,16 @@ public final class AccurateCorruptionErrors implements FleetInvariant {
       return;
     }
     String detail = response.getError().getDetail();
-    String key =
-        corruption
-            .getDamagedKey()
-            .orElseThrow(() ->
-                new InvariantViolation(
-                    getClass(), "DATA_CORRUPT without corruption", attempt + " detail=" + detail));
-    if (!detail.contains(key)) {
+    List<String> keys = corruption.getDamagedKeys();
+    if (keys.isEmpty()) {
+      throw new InvariantViolation(
+          getClass(), "DATA_CORRUPT without corruption", attempt + " detail=" + detail);
+    }
+    if (keys.stream().noneMatch(detail::contains)) {
       throw new InvariantViolation(
           getClass(),
           "DATA_CORRUPT does not name the damaged object",
-          "%s damagedKey=%s detail=%s".formatted(attempt, key, detail));
+          "%s damagedKeys=%s detail=%s".formatted(attempt, keys, detail));
     }
   }
 }
