@@ -17,7 +17,10 @@ about 15 consecutive segments and as many marks. The recovery could not use them
 | Require only the batches up to the marks' highest index, since no later one was acknowledged | A paused writer could acknowledge more once a delayed mark arrives, so the marks would have to be sealed. And altered last segments with marks that are put back would lose writes silently, which 60a4fa4 reports |
 | **Require an intact object that states where the last slot ends** | Chosen. Such a statement stays true if its object is put back, and the result includes that of the undamaged log, so no other rule changes |
 
-Each mark therefore names the latest slot that had started, with its last index. The lease has the index at the floor.
+Each mark therefore names the latest slot that had started, with its last index. The lease and each segment have the index at the floor.
+
+**Wrong guess.** At first only the lease had it. The cover omits released slots at once, but the lease follows at its next renewal, so the repair required batches that it never
+read. On real processes, 3 of 10 deletions of one segment then ended in `data_corrupt`. The tests had delayed every roll-up, so their floor never moved.
 
 ## What it survives
 

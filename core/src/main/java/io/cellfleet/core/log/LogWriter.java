@@ -305,7 +305,8 @@ final class LogWriter {
     Segment.Builder segment =
         Segment.newBuilder()
             .setFirstBatchIndex(unconfirmed.getConfirmedIndex() + 1)
-            .setLastBatchIndex(batches.lastIndex());
+            .setLastBatchIndex(batches.lastIndex())
+            .setFloorBatchIndex(floor.lastIndex());
     for (CoverSlot coverSlot : cover) {
       segment
           .addCoverSlots(coverSlot.slot())

@@ -9,6 +9,7 @@ import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LogBatch;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
+import io.cellfleet.core.proto.Segment;
 import io.cellfleet.core.proto.WrittenLog;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.ObjectStore;
@@ -17,6 +18,7 @@ import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.DeletionQueue;
+import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
 import io.cellfleet.core.storage.lease.LeaseStore;
@@ -33,7 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A busy log's newest segments are damaged while its writer is paused, and it is then repaired. */
+/** A log's segments are damaged while its writer is paused, and it is then repaired. */
 class PausedWriterRepairTest {
   private static final LogDescriptor LOG =
       LogDescriptor.newBuilder().setWriter("writer").setNumber(1).setWindow(40).build();
@@ -77,6 +79,17 @@ class PausedWriterRepairTest {
     assertRecoveredAndStopped(log);
   }
 
+  /** The cover omits released slots at once, but the lease has that floor only after a renewal. */
+  @Test
+  void repairsSegmentWhileLeaseHasEarlierFloor() {
+    var log = new PausedLog(1, /* idle= */ false, /* releasedSequence= */ 500);
+    log.deleteCoverSegment();
+
+    assertThat(log.recoverSequences().orElseThrow())
+        .containsAll(
+            log.acknowledgedSequences.stream().filter(sequence -> sequence > 500).toList());
+  }
+
   private static void assertRecoveredAndStopped(PausedLog log) {
     List<Long> recovered = log.recoverSequences().orElseThrow();
 
@@ -97,6 +110,11 @@ class PausedWriterRepairTest {
     private boolean appending = true;
 
     PausedLog(long seed, boolean idle) {
+      this(seed, idle, /* releasedSequence= */ 0);
+    }
+
+    /** The records up to {@code releasedSequence} are released shortly before the pause. */
+    PausedLog(long seed, boolean idle, long releasedSequence) {
       environment = new TestEnvironment(seed);
       NodeEnvironment services = environment.services;
       ObjectStore store =
@@ -139,6 +157,11 @@ class PausedWriterRepairTest {
       environment.loop.runFor(Duration.ofSeconds(1));
       appending = !idle;
       environment.loop.runFor(Duration.ofSeconds(1));
+      if (releasedSequence > 0) {
+        log.releaseRecords("client", releasedSequence);
+        log.truncateLog();
+        environment.loop.runFor(Duration.ofMillis(10));
+      }
       running = new CompletableFuture<>();
       environment.loop.runFor(Duration.ofMillis(300));
     }
@@ -150,6 +173,13 @@ class PausedWriterRepairTest {
           .objects
           .subMap(LogKeys.getSlotKey(LOG, writer.getHighestConfirmedSlot() - 20), "logs0")
           .clear();
+    }
+
+    void deleteCoverSegment() {
+      String lastKey = LogKeys.getSlotKey(LOG, writer.getLatestSlot());
+      Segment last =
+          Frames.decode(lastKey, environment.store.objects.get(lastKey), Segment.parser());
+      environment.store.objects.remove(LogKeys.getSlotKey(LOG, last.getCoverSlotsList().getLast()));
     }
 
     /** Returns nothing if the recovery reports damage. */

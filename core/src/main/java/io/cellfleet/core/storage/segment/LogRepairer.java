@@ -64,24 +64,30 @@ final class LogRepairer {
   }
 
   /**
-   * After {@link #collectBatches}, returns whether no batch above the floor of {@code written} is
-   * missing.
+   * After {@link #collectBatches}, returns whether no batch is missing that {@code written} or the
+   * last intact segment shows as unreleased.
    */
   CompletableFuture<Boolean> isComplete(WrittenLog written) {
     return readIntactSegment(extent.lastSlot())
-        .thenApply(last -> {
-          long lastIndex =
-              last.map(Segment::getLastBatchIndex)
-                  .or(() ->
-                      marks.stream()
-                          .filter(mark -> mark.getStartedSlot() >= extent.lastSlot())
-                          .map(LogMark::getStartedBatchIndex)
-                          .min(Comparator.naturalOrder()))
-                  .orElse(0L);
-          return lastIndex > 0
-              && (findMaximum(marks, LogMark::getSlot) <= storedSlot || wasIdle())
-              && slots.getContent().hasAllBatches(written.getFloorBatchIndex() + 1, lastIndex);
-        });
+        .thenCombine(
+            findIntactSegment(extent.lastSlot(), -1),
+            (last, lastIntact) -> {
+              long floorIndex =
+                  Math.max(
+                      written.getFloorBatchIndex(),
+                      lastIntact.map(Segment::getFloorBatchIndex).orElse(0L));
+              long lastIndex =
+                  last.map(Segment::getLastBatchIndex)
+                      .or(() ->
+                          marks.stream()
+                              .filter(mark -> mark.getStartedSlot() >= extent.lastSlot())
+                              .map(LogMark::getStartedBatchIndex)
+                              .min(Comparator.naturalOrder()))
+                      .orElse(0L);
+              return lastIndex > 0
+                  && (findMaximum(marks, LogMark::getSlot) <= storedSlot || wasIdle())
+                  && slots.getContent().hasAllBatches(floorIndex + 1, lastIndex);
+            });
   }
 
   /** Returns whether the newest mark found every batch confirmed, and no slot beyond the extent. */
