@@ -58,7 +58,8 @@ in each command, before and after its effect, and then resumed or rolled back: 1
 | Held in the stub | Every resumed surge; every resumed or reverted restart whose node was running |
 | Held by reading only | The direction after complete, partial and reverted runs; a lost response to a write; a deleted or corrupt record; the gate's checks of a dead, restarted or worse canary |
 
-No node of 60a4fa4 ran in this check.
+After the fixes, one run with real processes began on three nodes of 60a4fa4. It killed an upgrade between a node's stop and its start, and rolled back. It then killed a
+surge after its canary, and resumed that with another `--record-dir`. Both ended with exactly three nodes of the expected version.
 
 ## Limits
 

@@ -202,6 +202,10 @@ final class Rollout {
       throw new CommandException(
           "%s left the fleet before it replaced %s".formatted(node.successorId(), nodeId));
     }
+    if (node.phase() == Phase.AWAITING_RETRY && fleet.findNode(nodeId).isEmpty()) {
+      printProgress(
+          nodeId + ": absent since an earlier restart; if you have removed it, use --node-ids");
+    }
     record = record.withPhase(nodeId, Phase.REPLACING);
     saveRecord();
     startCommand(
