@@ -43,6 +43,12 @@ up to 26-30 s and was still refusing requests when each run was ended. 87f6ffd d
 | 30,000, three runs | 50-53 / 89-116 / 135-178 | 0 | 6.4-8.4 | Kept |
 | 60,000, one run | 56 / 212 / 288 | **19,752** | 15.4 | Not checked: the run was ended after its deploy |
 
+## With paired commits and logged handoffs
+
+One run on an idle VM had a steady write latency of 56 / 87 / 97 ms. It was ended during the second of three restarts, because the preload had taken 195 s at the
+default concurrency. Until then the deploy had 60 / 114 / 150, a slowest write of 266, and no write was retried. The slowest 0.3% spent 69 ms in the store, 6 in a handoff, and 69 at the
+entry node, in the forward and in the owner's queue. So the tail has moved from handoffs to the nodes' CPUs. Twice the rate was not run.
+
 ## Costs
 
 - A start took up to 6.7 s on the idle VM, and up to 21 s on the noisy one, where the growth delayed safepoints by up to 300 ms. A fleet

@@ -4,6 +4,8 @@
 their own (29a73ca). The protocol and the peer sockets stay on one event loop. A node of 8 cores serves 76,000 requests/s
 instead of 17,000 on the fastest VM, and 39,000 instead of 10,000-15,000 on others, which **misses the target of 80,000**.
 
+**Since changed.** The store's thread [exists from two cores on](cpu-use.md#what-was-changed).
+
 ## Roofline
 
 The kernel and cell code need [about 17 µs per request](single-machine-performance.md), so 8 cores allow 480,000 requests/s. One
