@@ -93,6 +93,4 @@ A model that had not written the code read it, and found no key that is lost or 
 
 One promise broke: [a fleet was reported as finalized before its shards remembered keys](bugs/idempotency/finalized-before-upgrade.md).
 
-Still open: if a shard splits while its filters are not loaded, each child counts all of the parent's entries against the memory
-budget, until those runs are merged or expire. That can cause an early 429, but no wrong answer. `KeyRetentionTest` reproduces it: 20,000 keys counted as 44,096.
-Halving the count was rejected, since one cell can have all keys, and the budget would then be exceeded.
+A split without loaded filters [counted every key twice](bugs/idempotency/split-key-count.md).

@@ -11,6 +11,7 @@ import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.keyfile.IndexedRun;
 import io.cellfleet.core.storage.keyfile.KeyFileStore;
 import io.cellfleet.core.storage.keyfile.KeyRetention;
+import io.cellfleet.core.storage.keyfile.RunIndex;
 import io.cellfleet.core.storage.ownership.ShardId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,13 +48,15 @@ public final class KeyCheckpointer {
     this.clock = clock;
   }
 
-  /** Returns whether a checkpoint would publish a merge or drop expired keys. */
+  /** Returns whether a checkpoint would publish a merge, drop expired keys or correct a count. */
   public boolean isCheckpointDue(Shard shard) {
     KeyRetention retention = clock.getRetention();
     return compactor.hasResult(shard)
         || shard.getUnindexedKeys().haveInlineEntriesExpired(retention)
         || shard.getRecord().value().getKeys().getRunsList().stream()
-            .anyMatch(retention::hasExpired);
+            .anyMatch(run ->
+                retention.hasExpired(run)
+                    || countEntries(index.getFilters(shard), run) != run.getEntryCount());
   }
 
   /**
@@ -74,6 +77,7 @@ public final class KeyCheckpointer {
     }
     List<LayerRun> dropped =
         current.getRunsList().stream().filter(run -> !runs.contains(run)).toList();
+    runs.replaceAll(run -> run.toBuilder().setEntryCount(countEntries(filters, run)).build());
     StoredKeys retained = current.toBuilder().clearRuns().addAllRuns(runs).build();
     CompletableFuture<ByteString> entries =
         shard.getUnindexedKeys().hasChangedEntries()
@@ -98,7 +102,7 @@ public final class KeyCheckpointer {
   /** Returns the keys of {@code update} that belong to {@code child} of {@code parent}. */
   public StoredKeys selectChild(Shard parent, KeyUpdate update, ShardId child) {
     ShardFilters filters = index.getFilters(parent);
-    StoredKeys.Builder keys = KeyFileStore.selectChild(update.keys(), child);
+    StoredKeys.Builder keys = KeyFileStore.selectChild(update.keys(), parent.getId(), child);
     for (LayerRun.Builder run : keys.getRunsBuilderList()) {
       filters
           .findIndex(run.getId())
@@ -126,6 +130,12 @@ public final class KeyCheckpointer {
                 store.getMaxTransferEntryCount(),
                 Priority.RECOVERY)
             .thenAccept(addition -> transfer.setKeys(addition.keys()));
+  }
+
+  /** The stored count may be too low if a split preceded the load of the run's filters. */
+  private static long countEntries(ShardFilters filters, LayerRun run) {
+    return Math.max(
+        run.getEntryCount(), filters.findIndex(run.getId()).map(RunIndex::countEntries).orElse(0L));
   }
 
   /** Returns false if an input has left {@code runs} during the merge. */

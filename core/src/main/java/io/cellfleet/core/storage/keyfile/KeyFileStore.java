@@ -99,7 +99,7 @@ public final class KeyFileStore {
   }
 
   /** Returns the part of {@code keys} for {@code child}. All of its files are marked as shared. */
-  public static StoredKeys.Builder selectChild(StoredKeys keys, ShardId child) {
+  public static StoredKeys.Builder selectChild(StoredKeys keys, ShardId parent, ShardId child) {
     StoredKeys.Builder selected =
         StoredKeys.newBuilder()
             .setInlineEntries(
@@ -115,7 +115,12 @@ public final class KeyFileStore {
               .map(file -> file.toBuilder().setShared(true).build())
               .toList();
       if (!files.isEmpty()) {
-        selected.addRuns(run.toBuilder().clearFiles().addAllFiles(files));
+        double share = estimateDataBytes(run, child) / estimateDataBytes(run, parent);
+        selected.addRuns(
+            run.toBuilder()
+                .clearFiles()
+                .addAllFiles(files)
+                .setEntryCount((long) Math.ceil(share * run.getEntryCount())));
       }
     }
     return selected;
@@ -219,6 +224,23 @@ public final class KeyFileStore {
                     < bucket.getEarliestSeconds()
                 ? completedFuture(emptyResult)
                 : CompletableFuture.failedFuture(corruption));
+  }
+
+  /**
+   * Assumes that each file's entries are evenly spread over its keys. So the error is at most the
+   * two files at the bounds of {@code shard}, even if one cell has all entries.
+   */
+  private static double estimateDataBytes(LayerRun run, ShardId shard) {
+    double bytes = 0;
+    for (LayerFile file : run.getFilesList()) {
+      long first = SortKey.decode(file.getFirstSortKey()).high();
+      long last = SortKey.decode(file.getLastSortKey()).high();
+      long overlap =
+          Math.min(last, SortKey.getHighest(shard).high())
+              - Math.max(first, SortKey.getLowest(shard).high());
+      bytes += overlap < 0 ? 0 : file.getIndexOffset() * (overlap + 1.0) / (last - first + 1.0);
+    }
+    return bytes;
   }
 
   private static boolean overlapsShard(LayerFile file, ShardId shard) {

@@ -25,12 +25,14 @@ public final class RunIndex {
       String fileKey, int offset, int length, int entryCount, SortKey firstKey, byte[] filter) {}
 
   private final List<Block> blocks;
+  private final long entryCount;
 
   /** Both halves of each block's first key, so that a search dereferences no block. */
   private final long[] firstKeys;
 
   RunIndex(List<Block> blocks) {
     this.blocks = List.copyOf(blocks);
+    this.entryCount = blocks.stream().mapToLong(Block::entryCount).sum();
     this.firstKeys = new long[2 * blocks.size()];
     for (int index = 0; index < blocks.size(); index++) {
       firstKeys[2 * index] = blocks.get(index).firstKey().high();
@@ -85,7 +87,7 @@ public final class RunIndex {
   }
 
   public long countEntries() {
-    return blocks.stream().mapToLong(Block::entryCount).sum();
+    return entryCount;
   }
 
   List<Block> getBlocks() {

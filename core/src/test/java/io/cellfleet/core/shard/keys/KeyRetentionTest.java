@@ -18,7 +18,9 @@ import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.storage.keyfile.KeyFileFormat;
+import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.settings.SettingsStore;
+import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.testing.InMemoryStore;
 import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
@@ -30,7 +32,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands are repeated after their idempotency records have expired. */
 class KeyRetentionTest {
@@ -132,7 +133,6 @@ class KeyRetentionTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void countsEachKeyOnceAfterSplitWithoutLoadedFilters() {
     sendCommands(
         0, 20_000, command -> command.setId("cell" + command.getIdempotencyKey().hashCode() % 500));
@@ -148,6 +148,28 @@ class KeyRetentionTest {
 
     // Both children count the block at their boundary.
     assertThat(listRuns().stream().mapToLong(LayerRun::getEntryCount).sum()).isLessThan(30_000);
+  }
+
+  @Test
+  void correctsEstimatedKeyCountsOnceFiltersAreLoaded() {
+    // One cell has most keys of its file, so an even spread underestimates its shard.
+    sendCommands(0, 200, command -> command.setId(command.getIdempotencyKey()));
+    sendCommands(0, 4_000);
+    fleet.runSeconds(60);
+    assertThat(countKeysInShardOfCell()).isGreaterThan(4_000);
+    node.kill();
+    node = fleet.createNode("second", 1L << 30);
+    node.delayStoreRequests(Duration.ofHours(1), KeyRetentionTest::isKeyFileRead);
+    node.start();
+    for (String nodeId : List.of("third", "fourth", "fifth")) {
+      fleet.startNode(nodeId);
+    }
+    fleet.runSeconds(60);
+
+    node.kill();
+    fleet.runSeconds(90);
+
+    assertThat(countKeysInShardOfCell()).isBetween(4_000L, 4_200L);
   }
 
   @Test
@@ -368,6 +390,14 @@ class KeyRetentionTest {
     return environment.store.objects.subMap("shards/", "shards0").entrySet().stream()
         .map(object -> Frames.decode(object.getKey(), object.getValue(), OwnershipRecord.parser()))
         .toList();
+  }
+
+  private long countKeysInShardOfCell() {
+    return listRecords().stream()
+        .filter(record -> ShardId.of(record).containsHash(CellId.computeHash("type", "cell")))
+        .flatMap(record -> record.getKeys().getRunsList().stream())
+        .mapToLong(LayerRun::getEntryCount)
+        .sum();
   }
 
   private List<LayerRun> listRuns() {

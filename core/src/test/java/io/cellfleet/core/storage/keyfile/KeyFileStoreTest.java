@@ -79,7 +79,7 @@ class KeyFileStoreTest {
     StoredKeys keys = addEntries(entries).keys();
 
     for (ShardId child : ShardId.ROOT.getChildren()) {
-      LayerRun run = KeyFileStore.selectChild(keys, child).getRuns(0);
+      LayerRun run = KeyFileStore.selectChild(keys, ShardId.ROOT, child).getRuns(0);
       RunIndex index = readIndex(run, child);
 
       List<KeyEntry> expected = KeyEntries.sortEntries(entries, child, RETENTION);
