@@ -84,3 +84,15 @@ rows are expected to fail. "Not yet reproduced" means that nobody has run the ca
 | K73 | Three tests were weakened with the product | **Open** for the exemption of a repeated PUT (K51). The other two break no promise, and their original inputs are [pinned](bugs/verification/weakened-checks.md) |
 | K74 | The simulator omits HTTP, threads and some mutations | **No broken promise**: it is a documented limit of that tool. The missing mutations were not added |
 | K75 | `bin/test` skips tests whose tools are absent | **No broken promise**: `docs/contributing.md` says so, and `.ci/run` supplies the tools |
+
+## Crashes and unavailable cells in format 2
+
+These verdicts are model-labelled too, and come from reading unless they link to a fix.
+
+| Bug | Verdict |
+| --- | --- |
+| An unreadable layer delays other loads | [**Fixed**](bugs/memory/unreadable-layer-blocks-loads.md) |
+| A split counts idempotency keys twice | [**Fixed**](bugs/idempotency/split-key-count.md) |
+| An unreadable version mark blocks a claim | **Open.** A timeout would end it, but an outage of those keys would then let a record that was put back pass as current. That would trade an error for a wrong answer |
+| Connections stall after a `ClientHello` | **Open.** Until its timeout, each equals a client that is short of CPU time |
+| A wrong `Date` delays a task's retry in a fleet of one or two nodes | **Open**: `TaskDispatcherTest.retriesTaskAfterStoreDateOfSingleNodeWasAhead`. Bounding the stored date by the wall clock would let a clock that is behind use up all attempts at once. A later correction needs a scan of cells that are not due, which was not built |

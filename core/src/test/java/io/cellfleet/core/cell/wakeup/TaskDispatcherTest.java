@@ -1,5 +1,6 @@
 package io.cellfleet.core.cell.wakeup;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -30,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each command schedules a task, and sets an alarm that is due after 30 s. */
 class TaskDispatcherTest {
@@ -115,6 +117,24 @@ class TaskDispatcherTest {
   @Test
   void opensRolloutGateForVersionWhoseTaskSucceeds() {
     assertThat(deployCanary(SUCCESS).reasons()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void retriesTaskAfterStoreDateOfSingleNodeWasAhead() {
+    fleet.taskExecutor = new FixedResultExecutor(TaskResult.newBuilder().setError("down").build());
+    fleet.environment.store.dateOffsetSeconds += 7_200;
+    sendCommands(fleet.startNode("node"), 1);
+    fleet.runSeconds(1);
+    checkState(!attemptedIds.isEmpty());
+
+    fleet.environment.store.dateOffsetSeconds -= 7_200;
+    fleet.runSeconds(300);
+    attemptedIds.clear();
+    // This exceeds the task's longest backoff.
+    fleet.runSeconds(400);
+
+    assertThat(attemptedIds).isNotEmpty();
   }
 
   private GateDecision deployCanary(TaskResult canaryResult) {
