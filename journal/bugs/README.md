@@ -40,6 +40,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A command took effect twice within 2 minutes of a replay](idempotency/replay-window.md)
 - [A slow clock extended the 10 s deadline](idempotency/slow-clock-deadline.md)
 - [A pause of the store suspended the correction for a slow clock](idempotency/slow-clock-store-pause.md)
+- [Both halves of a split counted all keys](idempotency/split-key-count.md)
 - [A suspension that stops both clocks was not detected](idempotency/suspended-entry-node.md)
 
 ## Alarms and messages
@@ -83,7 +84,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A cell that loaded slowly was evicted before its use](memory/slow-load-eviction.md)
 - [A short stall of the store ended a node](memory/uncommitted-versions-memory.md)
 - [Queries of new ids grew a full node's heap without a bound](memory/unindexed-ranges.md)
-- [An unreadable layer delays other large loads (open)](memory/unreadable-layer-blocks-loads.md)
+- [An unreadable layer delayed other large loads](memory/unreadable-layer-blocks-loads.md)
 
 ## The schema check
 

@@ -1,4 +1,4 @@
-# An unreadable layer delays other large loads (open)
+# An unreadable layer delayed other large loads
 
 **Found by** an independent model tester of the core's fixes.
 
@@ -7,7 +7,12 @@
 
 **Cause.** A load holds its share of the memory for large operations during the 15 s in which `RangeReader` retries.
 
-**Why it is open.** Any retry can succeed and then needs that memory. Giving it up between retries means restarting the whole load, with
-the count of failures kept elsewhere. That was not tried.
+**Fix.** While another operation waits for that memory, the load's reads give up after three confirmed failures, which take about a second. That is
+the rule for a layer that has already failed. Its cells get the retryable 503 `object_unreadable`. A load that delays nothing still retries for 15 s.
 
-**Test.** `KnownIssuesTest.loadsLargeCellWhileLayerOfAnotherIsUnreadable` is expected to fail.
+**Rejected,** without being built. Releasing the memory between retries leaves the load's other layers on the heap, so many stalled loads could
+fill it. Restarting the load needs a flag through every layer of the read path, and shared reads of an index would pass the restart to other callers.
+
+**Cost.** Each unreadable layer still delays the others by that second. A scan for due alarms does not use the short rule.
+
+**Test.** `UnreadableLayerTest.loadsLargeCellWhileLayerOfAnotherIsUnreadable` failed before.

@@ -18,11 +18,8 @@ import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -81,48 +78,6 @@ class KnownIssuesTest {
     fleet.runSeconds(60);
 
     assertThat(reader.sendRequest(buildQuery("id")).hasReply()).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void loadsLargeCellWhileLayerOfAnotherIsUnreadable() {
-    fleet.cellMethod =
-        (request, state) -> {
-          var _ = state.get(request.getMethodBytes());
-          return TestFleet.writeZeros(request, state);
-        };
-    TestNode writer = startNodeWithShards();
-    List<String> ids = List.of("a", "b", "c");
-    for (String id : ids) {
-      checkState(writer.sendRequest(TestFleet.buildWrite(id, 12 << 20)).hasReply());
-      fleet.runSeconds(5);
-    }
-    writer.stop();
-    TestNode reader = fleet.createNode("reader", 12 << 20).start();
-    fleet.runSeconds(15);
-    checkState(objects.subMap("layers/", "layers0").size() == ids.size(), "one layer per cell");
-    Set<String> unreadableKeys = new HashSet<>();
-    environment.store.handler =
-        request -> {
-          if (request instanceof StoreRequest.GetRange range && range.key().startsWith("layers/")) {
-            if (unreadableKeys.isEmpty() && range.length() > 1 << 20) {
-              unreadableKeys.add(range.key());
-            }
-            if (unreadableKeys.contains(range.key())) {
-              return new StoreResult.Indeterminate("status=500");
-            }
-          }
-          return environment.store.applyRequest(request);
-        };
-    var dependent = reader.node.handleClientRequest(buildQuery("a").build());
-    fleet.runSeconds(2);
-    checkState(!dependent.isDone() && !unreadableKeys.isEmpty());
-
-    CellResponse response = reader.sendRequest(buildQuery("b"));
-
-    checkState(
-        response.hasReply() || response.getError().getCode().equals("owner_unavailable"), response);
-    assertThat(response.hasReply()).isTrue();
   }
 
   @Test

@@ -1,10 +1,12 @@
 package io.cellfleet.core;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.cellfleet.core.testing.TestFleet.buildCommand;
 import static io.cellfleet.core.testing.TestFleet.buildQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cellfleet.core.proto.CellError;
+import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
@@ -13,7 +15,9 @@ import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** The store fails the reads of intact layers, and serves all other requests. */
@@ -47,6 +51,53 @@ class UnreadableLayerTest {
     writer.kill();
 
     assertRetryableErrorsUntilOutageEnds();
+  }
+
+  @Test
+  void loadsLargeCellWhileLayerOfAnotherIsUnreadable() {
+    fleet.cellMethod =
+        (request, state) -> {
+          var _ = state.get(request.getMethodBytes());
+          return TestFleet.writeZeros(request, state);
+        };
+    TestNode writer = fleet.startNode("writer");
+    fleet.runSeconds(15);
+    List<String> ids = List.of("a", "b", "c");
+    for (String id : ids) {
+      checkState(writer.sendRequest(TestFleet.buildWrite(id, 12 << 20)).hasReply());
+      fleet.runSeconds(5);
+    }
+    writer.stop();
+    TestNode reader = fleet.createNode("reader", 12 << 20).start();
+    fleet.runSeconds(15);
+    checkState(
+        environment.store.objects.subMap("layers/", "layers0").size() == ids.size(),
+        "one layer per cell");
+    Set<String> unreadableKeys = new HashSet<>();
+    environment.store.handler =
+        request -> {
+          if (request instanceof StoreRequest.GetRange range && range.key().startsWith("layers/")) {
+            if (unreadableKeys.isEmpty() && range.length() > 1 << 20) {
+              unreadableKeys.add(range.key());
+            }
+            if (unreadableKeys.contains(range.key())) {
+              return new StoreResult.Indeterminate("status=500");
+            }
+          }
+          return environment.store.applyRequest(request);
+        };
+    var dependent = reader.node.handleClientRequest(buildQuery("a").build());
+    fleet.runSeconds(2);
+    checkState(!dependent.isDone() && !unreadableKeys.isEmpty());
+
+    CellResponse response = reader.sendRequest(buildQuery("b"));
+
+    assertThat(response.hasReply()).isTrue();
+    assertThat(environment.loop.awaitResult(dependent).getError().getKind())
+        .isEqualTo(ErrorKind.UNAVAILABLE);
+    environment.store.handler = environment.store::applyRequest;
+    fleet.runSeconds(10);
+    assertThat(reader.sendRequest(buildQuery("a")).hasReply()).isTrue();
   }
 
   private void assertRetryableErrorsUntilOutageEnds() {

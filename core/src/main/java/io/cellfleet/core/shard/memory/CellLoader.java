@@ -73,7 +73,7 @@ public final class CellLoader {
     this.memory = memory;
     this.counters = counters;
     this.nodeCount = nodeCount;
-    this.queue = new LoadQueue(scope, shards, memory);
+    this.queue = new LoadQueue(scope, layers, shards, memory);
     this.pages = new PageLoader(scope, layers, shards, horizon, queue, counters);
     this.warmer = new ShardWarmer(scope, shards, horizon, memory, this);
   }

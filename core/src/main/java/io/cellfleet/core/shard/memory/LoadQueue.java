@@ -7,6 +7,7 @@ import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.layer.ShardContent;
 import io.cellfleet.core.storage.ownership.ShardId;
 import java.time.Duration;
@@ -40,12 +41,14 @@ final class LoadQueue {
   private static final Duration MAX_EXHAUSTION_WAIT = Duration.ofMillis(500);
 
   private final TaskScope scope;
+  private final LayerStore layers;
   private final OwnedShards shards;
   private final MemoryBudget memory;
   private int pendingCount;
 
-  LoadQueue(TaskScope scope, OwnedShards shards, MemoryBudget memory) {
+  LoadQueue(TaskScope scope, LayerStore layers, OwnedShards shards, MemoryBudget memory) {
     this.scope = scope;
+    this.layers = layers;
     this.shards = shards;
     this.memory = memory;
   }
@@ -93,7 +96,7 @@ final class LoadQueue {
             awaitMemory(queuedNanos)
                 .thenCompose(admitted ->
                     admitted && shards.contains(shard)
-                        ? runReader(shard, range, reader).thenApply(_ -> true)
+                        ? runReader(shard, range, bytes, reader).thenApply(_ -> true)
                         : completedFuture(admitted));
     // A new cell needs no read, so it does not wait behind loads that do.
     return (bytes == 0 ? read.get() : memory.runBuffered(bytes, read))
@@ -116,13 +119,18 @@ final class LoadQueue {
   }
 
   private CompletableFuture<Void> runReader(
-      Shard shard, ShardId range, Function<ShardContent, CompletableFuture<Void>> reader) {
+      Shard shard,
+      ShardId range,
+      long bytes,
+      Function<ShardContent, CompletableFuture<Void>> reader) {
     var content =
         new ShardContent(
             shard.getRuns().selectLayers(range.getHashRange()),
             shard.listUncheckpointedChanges(Long.MAX_VALUE));
     return CorruptObjectException.handleWith(
-        reader.apply(content),
+        // A load holds its memory while its reads are retried.
+        layers.limitRetries(
+            reader.apply(content), content.layers(), () -> memory.hasWaitersBehind(bytes)),
         corruption -> {
           boolean layersReplaced =
               !shards.contains(shard)

@@ -165,6 +165,11 @@ public final class MemoryBudget {
     return getBufferLimiter(bytes).submit(bytes, () -> runInSharedBuffer(bytes, operation));
   }
 
+  /** Returns whether an operation waits for the memory that one of {@code bytes} holds. */
+  boolean hasWaitersBehind(long bytes) {
+    return getBufferLimiter(bytes).hasWaiters();
+  }
+
   /** Like {@link #runBuffered}, ahead of all waiting operations. */
   public <T> CompletableFuture<T> runBufferedFirst(
       long bytes, Supplier<CompletableFuture<T>> operation) {

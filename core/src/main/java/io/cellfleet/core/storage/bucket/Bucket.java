@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,15 @@ public final class Bucket {
     this.clock = clock;
     this.sender = new RequestSender(scope, store, clock, counters);
     this.ranges = new RangeReader(scope, sender);
+  }
+
+  /**
+   * Until {@code operation} completes, a range read whose key satisfies {@code isBlocking} is
+   * reported as unreadable after about a second of failures, instead of 15 s.
+   */
+  public <T> CompletableFuture<T> limitRetries(
+      CompletableFuture<T> operation, Predicate<String> isBlocking) {
+    return ranges.limitRetries(operation, isBlocking);
   }
 
   /** Returns the layer below, for a caller that decides itself which results to retry. */

@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Reads ranges of layers, and gives up on one that the store cannot read. A store that verifies its
@@ -31,7 +33,7 @@ final class RangeReader {
 
   /**
    * Replaces {@code MIN_CONFIRMED_FAILURES} for a key in {@code unreadableKeys}, so that requests
-   * for its cells get the error before their deadline.
+   * for its cells get the error before their deadline, and for a read that blocks other work.
    */
   private static final int MIN_REPEATED_FAILURES = 3;
 
@@ -41,6 +43,7 @@ final class RangeReader {
   private final TaskScope scope;
   private final RequestSender sender;
   private final SequencedSet<String> unreadableKeys = new LinkedHashSet<>();
+  private final Set<Predicate<String>> blockingConditions = new LinkedHashSet<>();
 
   RangeReader(TaskScope scope, RequestSender sender) {
     this.scope = scope;
@@ -52,6 +55,13 @@ final class RangeReader {
     var read = new Read(request, priority);
     read.startAttempt();
     return read.outcome;
+  }
+
+  /** See {@link Bucket#limitRetries}. */
+  <T> CompletableFuture<T> limitRetries(
+      CompletableFuture<T> operation, Predicate<String> isBlocking) {
+    blockingConditions.add(isBlocking);
+    return operation.whenComplete((_, _) -> blockingConditions.remove(isBlocking));
   }
 
   private final class Read {
@@ -112,7 +122,10 @@ final class RangeReader {
     }
 
     boolean isUnreadable() {
-      return unreadableKeys.contains(request.key())
+      boolean failsSooner =
+          unreadableKeys.contains(request.key())
+              || blockingConditions.stream().anyMatch(condition -> condition.test(request.key()));
+      return failsSooner
           ? confirmedCount >= MIN_REPEATED_FAILURES
           : confirmedCount >= MIN_CONFIRMED_FAILURES
               && scope.hasElapsed(firstConfirmedNanos, MIN_FAILURE_DURATION);

@@ -18,6 +18,7 @@ import io.cellfleet.core.storage.state.CellId;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -247,6 +248,16 @@ public final class LayerStore {
                     .thenApply(stored ->
                         record.toBuilder().setChange(stored.getFirst().getChange()).build())
                 : completedFuture(record));
+  }
+
+  /** Applies {@link Bucket#limitRetries} to the reads of {@code layers}. */
+  public <T> CompletableFuture<T> limitRetries(
+      CompletableFuture<T> operation, List<Layer> layers, BooleanSupplier isBlocking) {
+    return bucket.limitRetries(
+        operation,
+        key ->
+            isBlocking.getAsBoolean()
+                && layers.stream().anyMatch(layer -> layer.getKey().equals(key)));
   }
 
   /**
