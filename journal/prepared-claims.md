@@ -43,6 +43,7 @@ In steady state nothing is added. A suspicion costs two GETs per shard of the su
 - **A fenced owner could overwrite the preparation.** A review found that the target of a handoff adopts a conflicting record with its own route, and so gets the ETag. It could then
   hand the shard off while the successor served it. An owner now never replaces such a record. The first model lacked that write.
 - **A rival's claim can spill the changes into a layer.** A successor therefore serves early only if its own claim adds no file, and ends its incarnation if the stored one does.
+- **A slow successor lost its owner's last writes,** if [the owner had retired meanwhile](bugs/ownership/prepared-claim-after-retirement.md). It now serves early only from a recovered lease.
 - **A successor drained while a record still named it,** which the simulator found. A drain now finishes its prepared claims, and a preparation is cancelled after 3 s.
 
 If the owner's recovered lease is put back before the claim is stored, a second recovery can find other unacknowledged records. The cell's versions then have a gap, which fails loudly.

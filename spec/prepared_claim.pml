@@ -12,6 +12,7 @@ mtype:variant = {
   AS_BUILT,
   SERVE_BEFORE_MARK,         /* The successor serves before the prepared record has its mark. */
   SERVE_BEFORE_RECOVERY,     /* The successor serves before the owner's records are final. */
+  SERVE_AFTER_RETIREMENT,    /* The successor serves from a retired lease, which has no records. */
   CLAIM_IGNORES_PREPARATION, /* The rival claims a prepared shard for itself. */
   PREPARE_TWICE,             /* The rival replaces the successor in the record. */
   OWNER_REPLACES_PREPARATION, /* The fenced owner reads the prepared record, and hands the shard off. */
@@ -30,7 +31,7 @@ byte record, mark;
 bool was_prepared, was_put_back, is_claiming;
 bool claim_has_owner_write, claim_has_successor_write;
 
-bool owner_stored, owner_acknowledged, owner_recovered;
+bool owner_stored, owner_acknowledged, owner_recovered, owner_retired;
 bool successor_serving, successor_saw_write, successor_stored, successor_acknowledged, successor_fenced;
 
 active proctype owner() {
@@ -50,9 +51,10 @@ active proctype successor() {
   :: d_step { record == OWNED && !was_prepared && !was_put_back -> record = PREPARED; was_prepared = true }
   :: d_step { !successor_serving && was_prepared &&
               (mark == PREPARED || mark == SUCCEEDED || VARIANT == SERVE_BEFORE_MARK) &&
-              (owner_recovered || VARIANT == SERVE_BEFORE_RECOVERY) ->
+              (owner_recovered || VARIANT == SERVE_BEFORE_RECOVERY) &&
+              (!owner_retired || VARIANT == SERVE_AFTER_RETIREMENT) ->
        successor_serving = true;
-       successor_saw_write = owner_stored }
+       successor_saw_write = owner_stored && !owner_retired }
   :: d_step { successor_serving && !successor_fenced -> successor_stored = true }
   :: d_step { successor_stored -> successor_acknowledged = true }
   :: d_step { successor_serving && record == PREPARED -> record = SUCCEEDED }
@@ -64,6 +66,7 @@ active proctype environment() {
   do
   :: d_step { record > mark -> mark = record }
   :: owner_recovered = true
+  :: d_step { owner_recovered && mark >= SUCCEEDED -> owner_retired = true }
   :: successor_fenced = true
   :: atomic { !was_put_back && !is_claiming && record > OWNED ->
        was_put_back = true;

@@ -19,6 +19,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 - [The cells of a node that was cut off from its peers were unavailable for over 10 s](ownership/cut-off-node.md)
 - [A node without its peers took shards back after its fence](ownership/cut-off-rejoin.md)
+- [A slow successor served a shard without its owner's last writes](ownership/prepared-claim-after-retirement.md)
 - [A drain waited for compactions and splits](ownership/drain-behind-merges.md)
 - [The only serving node gave up its shards in favor of drained nodes](ownership/drained-majority-isolation.md)
 - [Failed handoffs added layers until no node could load a cell](ownership/failed-handoff-layers.md)

@@ -140,7 +140,7 @@ public final class ShardClaimer {
       return completedFuture(null);
     }
     if (ShardOwner.of(record.value()) instanceof ShardOwner.None) {
-      return claimShard(record, Layer.getDefaultInstance());
+      return claimShard(record, Lease.getDefaultInstance());
     }
     if (membership.findMember(owner) != null) {
       return completedFuture(null);
@@ -171,7 +171,7 @@ public final class ShardClaimer {
   private CompletableFuture<Void> claimIfRecovered(
       Versioned<OwnershipRecord> record, Lease ownerLease) {
     return LeaseStore.hasFinalRecords(ownerLease)
-        ? claimShard(record, ownerLease.getRecoveredRecords())
+        ? claimShard(record, ownerLease)
         : completedFuture(null);
   }
 
@@ -249,9 +249,14 @@ public final class ShardClaimer {
         });
   }
 
-  /** If another node writes the claim, its record would lack the files that this one has added. */
-  private boolean canServeEarly(Versioned<OwnershipRecord> record, OwnershipRecord.Builder claim) {
+  /**
+   * Another node may write the claim. Its record would lack the files that this one has added, and
+   * the owner can then retire, which removes the recovered records from {@code ownerLease}.
+   */
+  private boolean canServeEarly(
+      Versioned<OwnershipRecord> record, Lease ownerLease, OwnershipRecord.Builder claim) {
     return preparedRecords.contains(record)
+        && ownerLease.getState() == LeaseState.RECOVERED
         && claim.getLayersCount() == record.value().getLayersCount()
         && claim.getKeys().getRunsCount() == record.value().getKeys().getRunsCount();
   }
@@ -265,7 +270,7 @@ public final class ShardClaimer {
     return stored.thenApply(_ -> new CasResult.Applied<>(pending));
   }
 
-  private CompletableFuture<Void> claimShard(Versioned<OwnershipRecord> record, Layer recovered) {
+  private CompletableFuture<Void> claimShard(Versioned<OwnershipRecord> record, Lease ownerLease) {
     // A node that has begun to drain finishes its prepared claims, and hands those shards off.
     if (!acceptingShards.getAsBoolean() && !preparedRecords.contains(record)) {
       return completedFuture(null);
@@ -284,11 +289,11 @@ public final class ShardClaimer {
       return completedFuture(null);
     }
     claimCount++;
-    return buildClaim(record.value(), recovered)
+    return buildClaim(record.value(), ownerLease.getRecoveredRecords())
         .thenApply(
             transfer -> transfer.setFormatVersion(ownLease.getPublishedLease().getFormatVersion()))
         .thenCompose(transfer ->
-            canServeEarly(record, transfer)
+            canServeEarly(record, ownerLease, transfer)
                 ? serveEarly(record, transfer.build())
                 : writeClaim(record, transfer))
         .exceptionallyCompose(failure -> detectConflict(record, failure))

@@ -80,25 +80,29 @@ class PreparedClaimTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 8})
   void leavesNoRecordThatNamesSuccessorAfterItsDrain(int recoverySeconds) {
-    String resultPrefix = "records/" + owner.getIncarnation();
-    for (TestNode peer : peers) {
-      peer.delayStoreRequests(
-          Duration.ofSeconds(recoverySeconds),
-          request ->
-              request instanceof StoreRequest.Create create
-                  && create.key().startsWith(resultPrefix));
-    }
-    owner.kill();
-    while (!readRecord().getSuccessorClaims()) {
-      environment.loop.runFor(Duration.ofMillis(20));
-    }
-    TestNode successor = findPeer(readRecord().getSuccessor()).orElseThrow();
+    TestNode successor = crashOwnerAndAwaitPreparation(Duration.ofSeconds(recoverySeconds));
 
     environment.loop.awaitResult(successor.node.drain());
 
     assertThat(OwnershipStore.listLogOwners(readRecord()))
         .doesNotContain(successor.getIncarnation());
     fleet.runSeconds(10);
+    assertThat(successor.sendRequest(buildQuery(cellId)).getReply().getVersion()).isEqualTo(1);
+  }
+
+  /** Meanwhile another node writes the claim, and the owner's recovered records are deleted. */
+  @Test
+  void successorThatReadsRecoveryAfterOwnerHasRetiredKeepsItsChanges() {
+    String resultPrefix = "records/" + owner.getIncarnation();
+    TestNode successor = crashOwnerAndAwaitPreparation(Duration.ofSeconds(1));
+    successor.delayStoreRequests(
+        Duration.ofSeconds(20),
+        request ->
+            request instanceof StoreRequest.GetRange read && read.key().startsWith(resultPrefix));
+    fleet.runSeconds(15);
+    assertThat(environment.store.objects.keySet()).noneMatch(key -> key.startsWith(resultPrefix));
+    fleet.runSeconds(15);
+
     assertThat(successor.sendRequest(buildQuery(cellId)).getReply().getVersion()).isEqualTo(1);
   }
 
@@ -159,6 +163,23 @@ class PreparedClaimTest {
                     : fleet.deliverCall(target, request);
       }
     }
+  }
+
+  /** Returns the successor. */
+  private TestNode crashOwnerAndAwaitPreparation(Duration recoveryDelay) {
+    String resultPrefix = "records/" + owner.getIncarnation();
+    for (TestNode peer : peers) {
+      peer.delayStoreRequests(
+          recoveryDelay,
+          request ->
+              request instanceof StoreRequest.Create create
+                  && create.key().startsWith(resultPrefix));
+    }
+    owner.kill();
+    while (!readRecord().getSuccessorClaims()) {
+      environment.loop.runFor(Duration.ofMillis(20));
+    }
+    return findPeer(readRecord().getSuccessor()).orElseThrow();
   }
 
   /** Returns the successor, which has written version 2, and whose claim is never stored. */
