@@ -93,6 +93,7 @@ public final class CellLoader {
    */
   public CompletableFuture<Boolean> loadCell(Shard shard, CellId id) {
     long hash = id.hash();
+    warmer.recordRequest(shard, hash);
     for (var load : shard.getCache().getLoads().entrySet()) {
       if (load.getKey().containsHash(hash)) {
         return load.getValue();
@@ -161,7 +162,8 @@ public final class CellLoader {
 
   /**
    * Reads {@code range}, unless it is being loaded, and passes on each cell that this makes
-   * resident. Without memory for all of them, those are the cells with a recent command.
+   * resident. Without memory for all of them, those are the cells with a recent command or a
+   * waiting request.
    */
   CompletableFuture<Void> loadInBackground(
       Shard shard, ShardId range, Consumer<ResidentCell> addedCells) {
@@ -190,10 +192,12 @@ public final class CellLoader {
       Shard shard, ShardContent content, ShardId range, Consumer<ResidentCell> addedCells) {
     return content
         .readMerged(scope, layers, range.getHashRange(), horizon, Priority.RECOVERY)
-        .thenCompose(changes ->
-            scope.compute(() ->
-                CellState.buildStates(
-                    changes.stream().filter(change -> !change.getReplies().isEmpty()).toList())))
+        .thenApply(changes ->
+            changes.stream()
+                .filter(change ->
+                    !change.getReplies().isEmpty() || warmer.isRequested(shard, change.getHash()))
+                .toList())
+        .thenCompose(changes -> scope.compute(() -> CellState.buildStates(changes)))
         .thenAccept(states -> {
           states.forEach((id, state) -> {
             if (!shard.getCache().isResident(id)) {

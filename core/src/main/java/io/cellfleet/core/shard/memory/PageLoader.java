@@ -141,19 +141,22 @@ public final class PageLoader {
                 ShardId.ofHash(id.hash()),
                 bytes,
                 content ->
-                    selectCommitted(content, id, resident)
-                        .thenCompose(committed -> readMerged(committed, id, key))
-                        .thenCompose(merged -> scope.compute(() -> new LoadedPage(merged)))
-                        .thenAccept(page -> {
-                          // After a split, the child may have evicted or changed the cell.
-                          if (shards.contains(shard)) {
-                            consumer.accept(page);
-                            counters.increment(
-                                resident.isPresent()
-                                    ? Counters.Event.PAGES_LOADED
-                                    : Counters.Event.RANGES_LOADED);
-                          }
-                        })));
+                    // A load of a range may have added the cell while this one was queued.
+                    resident.isEmpty() && shard.getCache().isResident(id)
+                        ? completedFuture(null)
+                        : selectCommitted(content, id, resident)
+                            .thenCompose(committed -> readMerged(committed, id, key))
+                            .thenCompose(merged -> scope.compute(() -> new LoadedPage(merged)))
+                            .thenAccept(page -> {
+                              // After a split, the child may have evicted or changed the cell.
+                              if (shards.contains(shard)) {
+                                consumer.accept(page);
+                                counters.increment(
+                                    resident.isPresent()
+                                        ? Counters.Event.PAGES_LOADED
+                                        : Counters.Event.RANGES_LOADED);
+                              }
+                            })));
   }
 
   /**

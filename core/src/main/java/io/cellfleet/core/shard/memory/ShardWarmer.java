@@ -12,9 +12,11 @@ import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.IdempotencyRecords;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -40,6 +42,8 @@ final class ShardWarmer {
 
   private static final class Progress {
     final long arrivalNanos;
+    final Set<Long> requestedHashes = new HashSet<>();
+    int runningCount;
     long missCount;
     long nextHash;
 
@@ -88,6 +92,19 @@ final class ShardWarmer {
     }
   }
 
+  /** Notes that a request waits for the cell with {@code hash}, so that a wide read keeps it. */
+  void recordRequest(Shard shard, long hash) {
+    Progress progress = progressByShard.get(shard);
+    if (progress != null) {
+      progress.requestedHashes.add(hash);
+    }
+  }
+
+  boolean isRequested(Shard shard, long hash) {
+    Progress progress = progressByShard.get(shard);
+    return progress != null && progress.requestedHashes.contains(hash);
+  }
+
   private void observeShard(ShardId id) {
     Shard shard = shards.findShard(id.getStartHash());
     if (shard != null && !shard.getCache().isComplete() && !progressByShard.containsKey(shard)) {
@@ -99,7 +116,10 @@ final class ShardWarmer {
   }
 
   private void startLoads() {
-    progressByShard.entrySet().removeIf(entry -> isFinished(entry.getKey(), entry.getValue()));
+    progressByShard
+        .entrySet()
+        .removeIf(entry ->
+            entry.getValue().runningCount == 0 && isFinished(entry.getKey(), entry.getValue()));
     while (runningCount < MAX_CONCURRENT_LOADS && memory.hasRoomForOptionalLoad()) {
       var next =
           progressByShard.entrySet().stream()
@@ -114,7 +134,14 @@ final class ShardWarmer {
         break;
       }
       runningCount++;
-      scope.spawn(loadNextRange(next.getKey(), next.getValue()).thenRun(() -> runningCount--));
+      Progress progress = next.getValue();
+      progress.runningCount++;
+      scope.spawn(
+          loadNextRange(next.getKey(), progress)
+              .thenRun(() -> {
+                runningCount--;
+                progress.runningCount--;
+              }));
     }
     if (!progressByShard.isEmpty()) {
       scope.schedule(CHECK_INTERVAL, this::startLoads);

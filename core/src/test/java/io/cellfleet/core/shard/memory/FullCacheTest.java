@@ -2,11 +2,14 @@ package io.cellfleet.core.shard.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.util.List;
@@ -100,6 +103,31 @@ class FullCacheTest {
     // The dormant cells of the wide reads have displaced no cell in use, of either node.
     fleet.runSeconds(5);
     assertThat(countLoadsOfActiveCells(survivor)).isZero();
+  }
+
+  /** The requests that have waited for the recovery all miss at once, and the reads are scarce. */
+  @Test
+  void queuedLoadsReadNothingOnceWideReadHasLoadedTheirCells() {
+    Lists.partition(ACTIVE_IDS, 50).forEach(this::writeCells);
+    fleet.runSeconds(40);
+    layerReadCount = 0;
+    // The store allows 100 reads of layers a second.
+    var countingHandler = fleet.environment.store.handler;
+    Multiset<Long> readsByInterval = HashMultiset.create();
+    fleet.environment.store.handler =
+        request ->
+            request instanceof StoreRequest.GetRange read
+                    && read.key().startsWith("layers/")
+                    && readsByInterval.add(fleet.environment.loop.readNanos() / 200_000_000, 1)
+                        >= 20
+                ? new StoreResult.Throttled()
+                : countingHandler.apply(request);
+    leaving.kill();
+
+    assertThat(sendRequests(survivor, ACTIVE_IDS, TestFleet::buildQuery))
+        .allMatch(response -> response.getReply().getVersion() == 2);
+
+    assertThat(layerReadCount).isLessThan(ACTIVE_IDS.size() / 3);
   }
 
   private static List<String> listIds(String prefix, int count) {
