@@ -39,8 +39,10 @@ real machines,** and the log of that run does not say how many of the 882 shards
 
 When the load rose on a shared machine, all 15 nodes of a fleet flagged themselves within 2 s, at 8-22 ms against their peers' 3-8. A node's own
 statistic follows its timer lag within seconds, but it was compared with the median of 15 s of reports. The flags moved the writer's role and 21 shards, while
-CPU time was short. The median of the last five reports now counts too, if it is higher. That is no complete remedy: 60 nodes that
-saturated one machine for minutes still raised 67 flags.
+CPU time was short. The median of the last five reports now counts too, if it is higher.
+
+That alone was not enough: in the next run, 11 of 15 nodes flagged themselves within 2 s, because their lag rose faster than three reports arrive. So a node now compares the
+lowest of its last four statistics, the first of which is older than most of those reports. That delays a true detection by three heartbeats. Only unit tests and the simulator have run it.
 
 ## Why a slow node stays ready
 

@@ -5,6 +5,7 @@ import com.google.common.collect.EvictingQueue;
 import com.google.common.math.Quantiles;
 import io.cellfleet.core.base.async.TaskScope;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Queue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,9 @@ final class SlownessDetector {
   /** Slowness of the whole fleet must show in the peers' statistic as soon as in this node's. */
   private static final int RECENT_PEER_COUNT = 5;
 
+  /** A majority of the recent peers has reported since the first of this many own statistics. */
+  private static final int RECENT_STATISTIC_COUNT = RECENT_PEER_COUNT / 2 + 2;
+
   private static final int LAG_COUNT = 20;
   private static final int OUTLIER_COUNT = 3;
 
@@ -53,6 +57,7 @@ final class SlownessDetector {
   private final Queue<Long> ownSamples = EvictingQueue.create(ROUND_TRIP_COUNT);
   private final Queue<Long> peerRoundTrips = EvictingQueue.create(ROUND_TRIP_COUNT);
   private final Queue<Long> recentPeerRoundTrips = EvictingQueue.create(RECENT_PEER_COUNT);
+  private final Queue<Long> recentStatistics = EvictingQueue.create(RECENT_STATISTIC_COUNT);
   private final Queue<Long> timerLags = EvictingQueue.create(LAG_COUNT);
   private Duration slowPeriod = MIN_SLOW_PERIOD;
   private long roundTripNanos;
@@ -100,12 +105,14 @@ final class SlownessDetector {
     recentPeerRoundTrips.add(peerRoundTripNanos);
     roundTripNanos =
         (long) Quantiles.quartiles().index(1).compute(ownSamples) + computeMeanLagNanos();
+    recentStatistics.add(roundTripNanos);
     long typicalNanos =
         (long)
             Math.max(
                 Quantiles.median().compute(peerRoundTrips),
                 Quantiles.median().compute(recentPeerRoundTrips));
-    if (!scope.hasElapsed(startNanos, MIN_AGE) || !exceedsTypical(roundTripNanos, typicalNanos)) {
+    if (!scope.hasElapsed(startNanos, MIN_AGE)
+        || !exceedsTypical(Collections.min(recentStatistics), typicalNanos)) {
       return;
     }
     if (!slow) {

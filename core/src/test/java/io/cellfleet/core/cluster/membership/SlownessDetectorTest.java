@@ -7,6 +7,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlownessDetectorTest {
   private final TestEnvironment environment = new TestEnvironment(1);
@@ -71,12 +72,13 @@ class SlownessDetectorTest {
     assertThat(detector.isSlow()).isFalse();
   }
 
-  @Test
-  void ignoresLagThatRisesOnAllNodesAtOnce() {
+  @ParameterizedTest
+  @ValueSource(longs = {15, 200})
+  void ignoresLagThatRisesOnAllNodesAtOnce(long lagMillis) {
     recordHeartbeats(30, 3_000, 3_000);
     for (int index = 0; index < 60; index++) {
       long peerNanos = detector.getRoundTripNanos();
-      detector.recordTimerLag(index < 20 ? 0 : 15_000_000);
+      detector.recordTimerLag(index < 20 ? 0 : 1_000_000 * lagMillis);
       detector.recordHeartbeat(3_000_000, peerNanos);
     }
     assertThat(detector.isSlow()).isFalse();
