@@ -33,6 +33,14 @@ public final class SealedLogs {
   private static final Duration RETENTION = Duration.ofSeconds(5);
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
 
+  /**
+   * While reads are throttled, a sealer that does not answer probably waits for the store. Each
+   * further reader of the log would slow it down.
+   */
+  private static final int MAX_THROTTLED_RETRIES = 3;
+
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+
   private final TaskScope scope;
   private final Bucket bucket;
   private final LeaseStore leases;
@@ -53,6 +61,25 @@ public final class SealedLogs {
 
   /** Like {@link #readRecords}, on the node that has probably read the log already. */
   public CompletableFuture<List<LogRecord>> fetchRecords(LogDescriptor log, String client) {
+    return discoverFencer(log.getWriter()).thenCompose(_ -> querySealer(log, client, MAX_THROTTLED_RETRIES));
+  }
+
+  /** After a restart of the fleet, a node starts its first recoveries before it knows all peers. */
+  private CompletableFuture<Boolean> discoverFencer(String writer) {
+    CompletableFuture<Void> discovery =
+        membership
+            .discoverIncarnation(writer, Priority.OWNERSHIP)
+            .thenCompose(_ ->
+                membership
+                    .findEndedLease(writer)
+                    .map(Lease::getFencedBy)
+                    .filter(fencer -> !fencer.isEmpty())
+                    .map(fencer -> membership.discoverIncarnation(fencer, Priority.OWNERSHIP))
+                    .orElseGet(() -> completedFuture(null)));
+    return scope.limitWait(discovery.thenApply(_ -> true), membership.scaleInterval(QUERY_TIMEOUT), false);
+  }
+
+  private CompletableFuture<List<LogRecord>> querySealer(LogDescriptor log, String client, int remainingRetries) {
     Member sealer = membership.findMember(selectSealer(log.getWriter()));
     if (sealer == null) {
       // If this node is the fencer, it shares the content only after it has announced the fence.
@@ -68,7 +95,12 @@ public final class SealedLogs {
           if (reply.response().hasRetainedRecords()) {
             return completedFuture(reply.response().getRetainedRecords().getRecordsList());
           }
-          return sealer.isGone() ? fetchRecords(log, client) : readRecords(log, client);
+          if (sealer.isGone()) {
+            return querySealer(log, client, remainingRetries);
+          }
+          return remainingRetries > 0 && bucket.isReadThrottled()
+              ? scope.sleep(RETRY_INTERVAL).thenCompose(_ -> querySealer(log, client, remainingRetries - 1))
+              : readRecords(log, client);
         });
   }
 

@@ -234,7 +234,7 @@ public final class Membership {
     return discoverIncarnation(incarnation, Priority.DISCOVERY);
   }
 
-  CompletableFuture<Void> discoverIncarnation(String incarnation, Priority priority) {
+  public CompletableFuture<Void> discoverIncarnation(String incarnation, Priority priority) {
     if (isKnown(incarnation)) {
       return completedFuture(null);
     }
