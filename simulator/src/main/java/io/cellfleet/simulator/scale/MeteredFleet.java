@@ -169,7 +169,7 @@ final class MeteredFleet {
             delayNanos,
             () -> {
               var process =
-                  new MeteredProcess(config, system, random.split(), store, processesByPort);
+                  new MeteredProcess(config, options.messageMicros, system, random.split(), store, processesByPort);
               processesByPort.put(port, process);
               processes.add(process);
               process.callNode(Node::start, _ -> unavailableCount--);

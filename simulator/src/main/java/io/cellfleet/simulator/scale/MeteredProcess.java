@@ -38,6 +38,7 @@ final class MeteredProcess implements Scheduler {
   private final NodeConfig config;
   private final ActorSystem system;
   private final Actor actor;
+  private final PeerWork work;
   private final ThrottledStore store;
   private final Map<Integer, MeteredProcess> processesByPort;
   private final Node node;
@@ -50,6 +51,7 @@ final class MeteredProcess implements Scheduler {
 
   MeteredProcess(
       NodeConfig config,
+      int messageMicros,
       ActorSystem system,
       RandomGenerator random,
       ThrottledStore store,
@@ -59,6 +61,7 @@ final class MeteredProcess implements Scheduler {
     this.store = store;
     this.processesByPort = processesByPort;
     actor = system.createActor();
+    work = new PeerWork(actor, messageMicros);
     node =
         new FleetNode(
             config,
@@ -165,6 +168,12 @@ final class MeteredProcess implements Scheduler {
     var future = new CompletableFuture<PeerResult>();
     Consumer<PeerResult> callback =
         startTimeout(future, timeout, new PeerResult.Indeterminate("timeout"));
+    work.connectTo(target.port());
+    work.handleMessage(request.size(), () -> sendCall(target, request, callback));
+    return future;
+  }
+
+  private void sendCall(PeerAddress target, ByteString request, Consumer<PeerResult> callback) {
     MeteredProcess receiver = processesByPort.get(target.port());
     if (receiver == null) {
       actor.scheduleTask(2 * ActorSystem.STEP_NANOS, () -> callback.accept(new PeerResult.Gone()));
@@ -172,12 +181,11 @@ final class MeteredProcess implements Scheduler {
       actor.sendTask(
           receiver.actor,
           () ->
-              receiver.servePeer(
+              receiver.work.handleMessage(request.size(), () -> receiver.servePeer(
                   target,
                   request,
-                  result -> receiver.actor.sendTask(actor, () -> callback.accept(result))));
+                  result -> receiver.actor.sendTask(actor, () -> callback.accept(result)))));
     }
-    return future;
   }
 
   private void servePeer(PeerAddress target, ByteString request, Consumer<PeerResult> caller) {
@@ -191,9 +199,11 @@ final class MeteredProcess implements Scheduler {
     observeFuture(
         node.handlePeerRequest(request),
         response -> {
-          inboundCalls.remove(caller);
           peerBytes += response.size();
-          caller.accept(new PeerResult.Answered(response));
+          work.handleMessage(response.size(), () -> {
+            inboundCalls.remove(caller);
+            caller.accept(new PeerResult.Answered(response));
+          });
         });
   }
 

@@ -79,6 +79,12 @@ final class ScaleOptions {
           "The store admits this share of 3,500 writes and 5,500 reads per second, so that a small fleet meets the limits of a large one.")
   int storePercent = 100;
 
+  @Option(
+      names = "--message-micros",
+      description =
+          "A node's time for each peer message that it sends or serves, and for each 1,000 bytes of one. A new connection takes 24 times as long.")
+  int messageMicros;
+
   @Option(names = "--seed", description = "Determines every event of the run.")
   long seed;
 
