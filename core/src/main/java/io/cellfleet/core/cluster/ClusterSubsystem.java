@@ -100,7 +100,7 @@ public final class ClusterSubsystem {
     barrier =
         new BucketBarrier(
             scope, storage.leases, lease, () -> membership.getMembers().size(), context.counters());
-    readiness = new ReadinessProbe(scope, barrier, membership, observer);
+    readiness = new ReadinessProbe(scope, storage.bucket, barrier, membership, observer);
 
     lifecycle.runAfterJoin(isolation::startTimers);
     lifecycle.runAfterJoin(eventLoop::startTimers);

@@ -37,7 +37,7 @@ public final class SealedLogs {
    * While reads are throttled, a sealer that does not answer probably waits for the store. Each
    * further reader of the log would slow it down.
    */
-  private static final int MAX_THROTTLED_RETRIES = 3;
+  private static final int MAX_THROTTLED_RETRIES = 20;
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
 

@@ -7,6 +7,7 @@ import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.proto.Heartbeat;
 import io.cellfleet.core.proto.HeartbeatRequest;
+import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.lease.BucketBarrier;
 import java.time.Duration;
 import java.util.List;
@@ -30,7 +31,11 @@ public final class ReadinessProbe {
    */
   private static final Duration RESULT_TTL = Duration.ofMillis(200);
 
+  /** With more peers, the health checks of the fleet are a large share of the store's reads. */
+  private static final int MAX_SMALL_PEER_COUNT = 100;
+
   private final TaskScope scope;
+  private final Bucket bucket;
   private final BucketBarrier barrier;
   private final Membership membership;
   private final PeerObserver observer;
@@ -38,8 +43,9 @@ public final class ReadinessProbe {
   private long startNanos;
 
   public ReadinessProbe(
-      TaskScope scope, BucketBarrier barrier, Membership membership, PeerObserver observer) {
+      TaskScope scope, Bucket bucket, BucketBarrier barrier, Membership membership, PeerObserver observer) {
     this.scope = scope;
+    this.bucket = bucket;
     this.barrier = barrier;
     this.membership = membership;
     this.observer = observer;
@@ -49,13 +55,17 @@ public final class ReadinessProbe {
   public CompletableFuture<Boolean> confirmLease() {
     if (result.isDone() && scope.hasElapsed(startNanos, RESULT_TTL)) {
       startNanos = scope.readNanos();
-      CompletableFuture<Boolean> confirmed = barrier.confirmOwnership().thenApply(_ -> true);
-      result =
-          scope
-              .limitWait(confirmed, STORE_TIMEOUT, false)
-              .thenCompose(live -> live ? confirmed : askPeers(confirmed));
+      // The GET of the lease precedes those of recoveries, and can take all of a throttled node's rate.
+      result = bucket.isReadThrottled() && membership.getMembers().size() > MAX_SMALL_PEER_COUNT ? askPeers(new CompletableFuture<>()) : askStore();
     }
     return result;
+  }
+
+  private CompletableFuture<Boolean> askStore() {
+    CompletableFuture<Boolean> confirmed = barrier.confirmOwnership().thenApply(_ -> true);
+    return scope
+        .limitWait(confirmed, STORE_TIMEOUT, false)
+        .thenCompose(live -> live ? confirmed : askPeers(confirmed));
   }
 
   /**

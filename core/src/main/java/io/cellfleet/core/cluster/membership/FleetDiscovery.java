@@ -53,6 +53,15 @@ public final class FleetDiscovery {
   /** Leaves part of {@link Priority#OWNERSHIP} to the small queries, for which a call waits. */
   private static final int MAX_BULK_READ_COUNT = 48;
 
+  /** An answer that arrives after its timeout has used the directory's bandwidth for nothing. */
+  private static final Duration TIMEOUT_PER_LEASE = Duration.ofMillis(10);
+
+  /** A node reads up to this many leases itself, without waiting for a busy peer. */
+  private static final int MAX_UNSHARED_READ_COUNT = 64;
+
+  private static final Duration BUSY_PEER_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration BUSY_PEER_TIMEOUT = Duration.ofSeconds(45);
+
   private static final Duration LOOKUP_INTERVAL = Duration.ofMillis(50);
 
   private final TaskScope scope;
@@ -91,7 +100,7 @@ public final class FleetDiscovery {
 
   /** Learns the leases of all {@code incarnations} that have a readable one. */
   public CompletableFuture<Void> discoverIncarnations(List<String> incarnations) {
-    return runRound(selectUnknown(incarnations.stream().sorted().toList()), firstReadCount);
+    return runRound(selectUnknown(incarnations.stream().sorted().toList()), firstReadCount, scope.readNanos());
   }
 
   /** Learns the lease of a node that has called this one, if that lease is in the bucket. */
@@ -160,7 +169,7 @@ public final class FleetDiscovery {
    * Each round reads twice as many leases as the last, in case that no peer runs. While the store
    * throttles, a peer that does not answer probably waits for it too.
    */
-  private CompletableFuture<Void> runRound(List<String> unknown, int readCount) {
+  private CompletableFuture<Void> runRound(List<String> unknown, int readCount, long startNanos) {
     if (unknown.size() <= readCount) {
       return Futures.runAll(unknown, membership::discoverIncarnation);
     }
@@ -169,10 +178,29 @@ public final class FleetDiscovery {
     return Futures.runAll(first, membership::discoverIncarnation)
         .thenCompose(_ -> findDirectory().isPresent() ? completedFuture(null) : contactCandidates())
         .thenCompose(_ -> queryDirectory(this::findDirectory, remaining, 0))
-        .thenCompose(_ ->
-            runRound(
-                selectUnknown(remaining),
-                bucket.isReadThrottled() ? firstReadCount : 2 * readCount));
+        .thenCompose(answered -> {
+          List<String> next = selectUnknown(remaining);
+          if (!answered && awaitsBusyPeer(next.size(), startNanos)) {
+            return scope
+                .sleep(scope.addJitter(BUSY_PEER_INTERVAL))
+                .thenCompose(_ -> runRound(selectUnknown(next), /* readCount= */ 1, startNanos));
+          }
+          return runRound(
+              next,
+              bucket.isReadThrottled() ? firstReadCount : Math.max(firstReadCount, 2 * readCount),
+              startNanos);
+        });
+  }
+
+  /**
+   * When hundreds of nodes start together, the directory is short of CPU time and bandwidth, and
+   * answers late. If each node then read all leases, the store would have none left for recoveries.
+   */
+  private boolean awaitsBusyPeer(int unknownCount, long startNanos) {
+    return unknownCount > MAX_UNSHARED_READ_COUNT
+        && !scope.hasElapsed(startNanos, BUSY_PEER_TIMEOUT)
+        && membership.getMembers().stream()
+            .anyMatch(member -> (member.proven || member.answeredProofRequest) && !member.foreign && !member.isGone());
   }
 
   /**
@@ -242,26 +270,27 @@ public final class FleetDiscovery {
 
   /**
    * Asks for the unknown leases of {@code incarnations}, for as long as the directory reads them.
+   * Returns whether it has given a final answer.
    */
-  private CompletableFuture<Void> queryDirectory(
+  private CompletableFuture<Boolean> queryDirectory(
       Supplier<Optional<Member>> finder, List<String> incarnations, int emptyAnswerCount) {
     List<String> unknown = selectUnknown(incarnations);
     Optional<Member> directory = finder.get();
     if (directory.isEmpty() || unknown.isEmpty() || emptyAnswerCount >= MAX_EMPTY_ANSWER_COUNT) {
-      return completedFuture(null);
+      return completedFuture(false);
     }
     LeaseQuery.Builder query =
         LeaseQuery.newBuilder().addAllIncarnations(unknown).setReadUnknown(true);
+    Duration timeout =
+        PeerClient.CONTROL_TIMEOUT.plus(TIMEOUT_PER_LEASE.multipliedBy(unknown.size()));
     return peers
-        .sendControl(directory.get(), PeerRequest.newBuilder().setLeaseQuery(query))
-        .thenCompose(response -> {
-          addLeases(response.getLeases());
-          return response.getLeases().getIncomplete()
-              ? queryDirectory(
-                  finder,
-                  unknown,
-                  response.getLeases().getLeasesCount() > 0 ? 0 : emptyAnswerCount + 1)
-              : completedFuture(null);
+        .sendRequest(directory.get(), PeerRequest.newBuilder().setLeaseQuery(query), timeout)
+        .thenCompose(reply -> {
+          LeaseList answer = reply.response().getLeases();
+          addLeases(answer);
+          return answer.getIncomplete()
+              ? queryDirectory(finder, unknown, answer.getLeasesCount() > 0 ? 0 : emptyAnswerCount + 1)
+              : completedFuture(reply.response().hasLeases());
         });
   }
 

@@ -60,11 +60,17 @@ public final class ColdStart {
     inProgress = true;
     long startNanos = scope.readNanos();
     return scope.waitUntil(() -> {
-      boolean mayWait = !cancelled.getAsBoolean() && !scope.hasElapsed(startNanos, TIMEOUT);
+      boolean mayWait = !cancelled.getAsBoolean() && !hasTimedOut(startNanos);
       setRestoring(mayWait && (loader.prefetchAllShards() || computeUnservedShare() > 0));
       inProgress = restoring || (mayWait && hasRestoringPeer());
       return !inProgress;
     });
+  }
+
+  /** A large fleet needs longer, and its nodes wait on for as long as many shards have no owner. */
+  private boolean hasTimedOut(long startNanos) {
+    return scope.hasElapsed(startNanos, membership.scaleInterval(TIMEOUT))
+        || (scope.hasElapsed(startNanos, TIMEOUT) && computeUnservedShare() < MIN_UNSERVED_SHARE);
   }
 
   private void setRestoring(boolean value) {
