@@ -1,5 +1,6 @@
 package io.cellfleet.core.cluster.health;
 
+import io.cellfleet.core.base.async.DecayingRate;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
@@ -28,12 +29,23 @@ public final class FailureVote {
   /** Within this time, votes fence at most a third of the fleet, so a wrong one cannot cascade. */
   private static final Duration FENCE_LIMIT_PERIOD = Duration.ofSeconds(30);
 
+  /**
+   * A vote costs up to 192 calls and a read of the store. If the network is congested, every node has
+   * suspects and no vote ends, so votes would keep it congested. A node therefore holds at most
+   * this many votes per second that reach their timeout, on average over {@code TIMEOUT_RATE_PERIOD}.
+   */
+  private static final double MAX_TIMEOUT_RATE = 0.3;
+
+  private static final Duration TIMEOUT_RATE_PERIOD = Duration.ofSeconds(10);
+
   private final TaskScope scope;
   private final Membership membership;
   private final PeerObserver observer;
 
   /** By node id, so that a node that keeps failing counts once. */
   private final Map<String, Long> fenceNanos = new HashMap<>();
+
+  private final DecayingRate timeoutRate = new DecayingRate(TIMEOUT_RATE_PERIOD);
 
   public FailureVote(TaskScope scope, Membership membership, PeerObserver observer) {
     this.scope = scope;
@@ -45,6 +57,13 @@ public final class FailureVote {
         fenceNanos.put(member.getLease().getNodeId(), scope.readNanos());
       }
     });
+  }
+
+  /** Votes in a small fleet, and on a process that is gone, need few calls. */
+  public boolean isVoteAllowed(Member suspect) {
+    return suspect.isGone()
+        || membership.getMembers().size() <= MAX_OBSERVER_COUNT
+        || timeoutRate.getRate(scope.readNanos()) <= MAX_TIMEOUT_RATE;
   }
 
   /** Returns the reason to fence {@code suspect}, if the vote finds one. */
@@ -76,7 +95,9 @@ public final class FailureVote {
             }
           }));
     }
-    return scope.limitWait(reason, PeerObserver.OBSERVATION_TIMEOUT, Optional.empty());
+    return scope
+        .limitWait(reason, PeerObserver.OBSERVATION_TIMEOUT, Optional.empty())
+        .whenComplete((_, _) -> timeoutRate.addEvents(reason.isDone() ? 0 : 1, scope.readNanos()));
   }
 
   static List<Member> selectObservers(Membership membership, Member suspect) {

@@ -48,6 +48,9 @@ public final class QuorumMonitor {
   /** Requests that have entered at this node wait until it learns of its fence. */
   private static final Duration FENCE_POLL_INTERVAL = Duration.ofMillis(60);
 
+  /** A throttled read is repeated until it succeeds, so polls could accumulate. */
+  private static final int MAX_CONCURRENT_POLLS = 3;
+
   /** The first serves a vote, and the second a peer that has seen {@code cut_off} in the lease. */
   private static final int SUSPENSION_COUNT = 2;
 
@@ -59,6 +62,7 @@ public final class QuorumMonitor {
   private final CoalescingTask probeTask;
   private boolean cutOff;
   private long changeCount;
+  private int pollCount;
 
   public QuorumMonitor(
       TaskScope scope,
@@ -180,10 +184,12 @@ public final class QuorumMonitor {
 
   /** The next renewal ends the incarnation if its lease is damaged. */
   private void pollOwnLease(long change) {
-    if (change == changeCount) {
+    if (change == changeCount && pollCount < MAX_CONCURRENT_POLLS) {
+      pollCount++;
       var _ =
           membership
               .refreshLease(lease.getIncarnation(), Priority.OWNERSHIP)
+              .whenComplete((_, _) -> pollCount--)
               .thenAccept(stored -> {
                 if (stored.value().getState() != LeaseState.LIVE) {
                   lease.handleFenced(stored.value());

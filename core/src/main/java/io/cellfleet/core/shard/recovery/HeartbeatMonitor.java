@@ -124,7 +124,7 @@ final class HeartbeatMonitor {
   }
 
   private void voteIfSuspect(Subject subject) {
-    if (subject.voting || !isSuspect(subject)) {
+    if (subject.voting || !isSuspect(subject) || !vote.isVoteAllowed(subject.member)) {
       return;
     }
     subject.voting = true;
