@@ -44,6 +44,14 @@ final class LinkMonitor {
   private static final int MAX_SEARCH_DOUBLINGS = 3;
   private static final int MAX_FAST_SEARCH_LINK_COUNT = 32;
 
+  /**
+   * Each silent link beyond that count lengthens the intervals of all probes and searches by this
+   * much. Their calls could otherwise sustain the congestion that has made the links silent.
+   */
+  private static final Duration PROBE_INTERVAL_PER_LINK = Duration.ofMillis(20);
+
+  private static final Duration SEARCH_INTERVAL_PER_LINK = Duration.ofMillis(200);
+
   /** If more links than this have failed, refused connections mean crashes and not a firewall. */
   private static final int MAX_REFUSING_LINK_COUNT = 16;
 
@@ -73,6 +81,9 @@ final class LinkMonitor {
   private List<Member> monitoredMembers = new ArrayList<>();
 
   private final Map<Member, Repair> repairs = new HashMap<>();
+
+  /** The silent links beyond {@code MAX_FAST_SEARCH_LINK_COUNT}, as of the latest tick. */
+  private long excessLinkCount;
 
   LinkMonitor(TaskScope scope, Membership membership, HeartbeatSender sender) {
     this.scope = scope;
@@ -128,6 +139,7 @@ final class LinkMonitor {
   private void runTick() {
     List<Member> members = monitoredMembers;
     monitoredMembers = new ArrayList<>();
+    excessLinkCount = repairs.size() <= MAX_FAST_SEARCH_LINK_COUNT ? 0 : Math.max(0, repairs.keySet().stream().filter(member -> !member.isGone() && !member.isResponsive()).count() - MAX_FAST_SEARCH_LINK_COUNT);
     for (Member member : members) {
       member.monitored = false;
       if (!membership.isCurrent(member)) {
@@ -161,7 +173,7 @@ final class LinkMonitor {
     Duration probeInterval = relayed || member.isGone() ? SLOW_PROBE_INTERVAL : PROBE_INTERVAL;
     if (!repair.probing
         && (relayed || !member.isReachable())
-        && scope.hasElapsed(repair.probeNanos, membership.scaleInterval(probeInterval))) {
+        && scope.hasElapsed(repair.probeNanos, membership.scaleInterval(probeInterval).plus(PROBE_INTERVAL_PER_LINK.multipliedBy(excessLinkCount)))) {
       repair.probing = true;
       repair.probeNanos = scope.readNanos();
       scope.spawn(
@@ -191,7 +203,7 @@ final class LinkMonitor {
         repairs.size() > MAX_FAST_SEARCH_LINK_COUNT
             ? MAX_SEARCH_DOUBLINGS
             : Math.clamp(repair.searchCount - 1, 0, MAX_SEARCH_DOUBLINGS);
-    return membership.scaleInterval(MIN_SEARCH_INTERVAL.multipliedBy(1L << doublingCount));
+    return membership.scaleInterval(MIN_SEARCH_INTERVAL.multipliedBy(1L << doublingCount)).plus(SEARCH_INTERVAL_PER_LINK.multipliedBy(excessLinkCount));
   }
 
   /**

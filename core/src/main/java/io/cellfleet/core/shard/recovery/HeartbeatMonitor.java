@@ -88,7 +88,7 @@ final class HeartbeatMonitor {
           previous.computeIfAbsent(member, _ -> new Subject(member, scope.readNanos()));
       subjects.put(member, subject);
       sendHeartbeat(subject);
-      if (!isSuspect(subject)) {
+      if (!isSuspect(subject) || !vote.isVoteAllowed(member)) {
         return;
       }
       voteIfSuspect(subject);
