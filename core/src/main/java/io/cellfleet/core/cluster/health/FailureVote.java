@@ -34,9 +34,9 @@ public final class FailureVote {
    * suspects and no vote ends, so votes would keep it congested. A node therefore holds at most
    * this many votes per second that reach their timeout, on average over {@code TIMEOUT_RATE_PERIOD}.
    */
-  private static final double MAX_TIMEOUT_RATE = 0.3;
+  private static final double MAX_TIMEOUT_RATE = 0.1;
 
-  private static final Duration TIMEOUT_RATE_PERIOD = Duration.ofSeconds(10);
+  private static final Duration TIMEOUT_RATE_PERIOD = Duration.ofSeconds(30);
 
   private final TaskScope scope;
   private final Membership membership;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,12 +46,12 @@ final class LinkMonitor {
   private static final int MAX_FAST_SEARCH_LINK_COUNT = 32;
 
   /**
-   * Each silent link beyond that count lengthens the intervals of all probes and searches by this
-   * much. Their calls could otherwise sustain the congestion that has made the links silent.
+   * Each silent or relayed link beyond that count lengthens the interval of all probes by this
+   * much, and each silent one that of searches. Their calls could otherwise sustain the congestion that has made the links silent.
    */
   private static final Duration PROBE_INTERVAL_PER_LINK = Duration.ofMillis(20);
 
-  private static final Duration SEARCH_INTERVAL_PER_LINK = Duration.ofMillis(200);
+  private static final Duration SEARCH_INTERVAL_PER_LINK = Duration.ofMillis(50);
 
   /** If more links than this have failed, refused connections mean crashes and not a firewall. */
   private static final int MAX_REFUSING_LINK_COUNT = 16;
@@ -82,8 +83,10 @@ final class LinkMonitor {
 
   private final Map<Member, Repair> repairs = new HashMap<>();
 
-  /** The silent links beyond {@code MAX_FAST_SEARCH_LINK_COUNT}, as of the latest tick. */
+  /** The silent or relayed links beyond {@code MAX_FAST_SEARCH_LINK_COUNT}, as of the latest tick. */
   private long excessLinkCount;
+
+  private long excessSilentLinkCount;
 
   LinkMonitor(TaskScope scope, Membership membership, HeartbeatSender sender) {
     this.scope = scope;
@@ -139,7 +142,8 @@ final class LinkMonitor {
   private void runTick() {
     List<Member> members = monitoredMembers;
     monitoredMembers = new ArrayList<>();
-    excessLinkCount = repairs.size() <= MAX_FAST_SEARCH_LINK_COUNT ? 0 : Math.max(0, repairs.keySet().stream().filter(member -> !member.isGone() && !member.isResponsive()).count() - MAX_FAST_SEARCH_LINK_COUNT);
+    excessLinkCount = countExcessLinks(member -> !member.isGone());
+    excessSilentLinkCount = countExcessLinks(member -> !member.isGone() && !member.isResponsive());
     for (Member member : members) {
       member.monitored = false;
       if (!membership.isCurrent(member)) {
@@ -160,6 +164,17 @@ final class LinkMonitor {
         repairs.remove(member);
       }
     }
+  }
+
+  private long countExcessLinks(Predicate<Member> filter) {
+    return repairs.size() <= MAX_FAST_SEARCH_LINK_COUNT
+        ? 0
+        : Math.max(0, repairs.keySet().stream().filter(filter).count() - MAX_FAST_SEARCH_LINK_COUNT);
+  }
+
+  /** A heartbeat that is merely late, like many others, would be as late through a relay. */
+  private boolean isCongested(Member member) {
+    return excessLinkCount > 0 && member.isReachable();
   }
 
   private void sendHeartbeatIfDue(Member member) {
@@ -189,6 +204,7 @@ final class LinkMonitor {
       repair.searchNanos = 0;
       repair.searchCount = 0;
     } else if (!member.foreign
+        && !isCongested(member)
         && !(member.isGone() && repairs.size() > MAX_REFUSING_LINK_COUNT)
         && scope.hasElapsed(repair.searchNanos, computeSearchInterval(repair))) {
       repair.searchCount++;
@@ -203,7 +219,7 @@ final class LinkMonitor {
         repairs.size() > MAX_FAST_SEARCH_LINK_COUNT
             ? MAX_SEARCH_DOUBLINGS
             : Math.clamp(repair.searchCount - 1, 0, MAX_SEARCH_DOUBLINGS);
-    return membership.scaleInterval(MIN_SEARCH_INTERVAL.multipliedBy(1L << doublingCount)).plus(SEARCH_INTERVAL_PER_LINK.multipliedBy(excessLinkCount));
+    return membership.scaleInterval(MIN_SEARCH_INTERVAL.multipliedBy(1L << doublingCount)).plus(SEARCH_INTERVAL_PER_LINK.multipliedBy(excessSilentLinkCount));
   }
 
   /**
