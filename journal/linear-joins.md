@@ -24,7 +24,7 @@ The earlier start split its shards afterwards, and the later one claimed 8,192 r
 | The first nodes polled every dead lease five times a second, and read records before their owners were recovered | At most 16 polls at once; records wait for nine tenths of the recoveries | A restart of 134: 21,700 record reads, then 10,300 |
 | Each scan ranked every orphan, and searched all statuses for each owner's recovery failure | A rank is kept while the peers before this node remain; failures are indexed | CPU time only; not measured alone |
 
-`ScaleRunTest` compares these costs per node at 30 and 120 nodes.
+`ScaleRunTest` compares these costs per node at 16 and 64 nodes. Without the directory, the lease reads of a start grow from 19 to 70 per node, and it allows 1.6 times.
 
 ## What failed at 600 after it had worked at 200 and 300
 
@@ -47,6 +47,38 @@ A restart needs about 58,000 writes: 17,000 for the probes of the bucket and the
 and the rest for leases, seals and logs. At 3,500 a second that is 16 s after the first start, or 19 s after the crash. A third needs 5,500
 writes for its claims and 2,000 for its recoveries, beside about 2,000 a second of the running fleet. So it misses its target at the throttle: all 200 leases
 were fenced after 0.3 s, nine tenths were recovered after 1.3 s, and 4,200 writes were throttled. Claims without a mark would save 2,700.
+
+## Later runs
+
+With [extended leases](store-budget.md), keyed commands and 10-20 s of traffic before the crash:
+
+| Simulated | Runs | Target |
+| --- | --- | --- |
+| A third of 600 crashes: all shards claimed; the slowest write | 3.0 s and 3.2 s; 3.0 s and 3.1 s | 3 s |
+| All 600 restart | 18.7 s and **24.1 s**. A third was stopped unfinished, on earlier code | 20 s |
+| 1,000 start | 25.7 s. Before, 30% of the shards were claimed after 30 s | |
+
+The crash is still bound by the throttle. In the slow restart, the shared logs were sealed about 100 times instead of 6, by nodes that did not know the writer's fencer yet,
+and the reads were throttled for 8 s. A node now looks that fencer up, and waits for it while reads are throttled. With three retries that saved only a tenth of the logs'
+reads, so it has twenty; that was not measured by itself. At 1,000 nodes the directory's listing outlasted a query, and the nodes listed 31,000 pages themselves. They now
+ask up to four times, which left 300. The delay of the claim ranks now runs on a clock that slows with the orphans' number, because the last orphans were read by every node with a request.
+
+None of these runs has CPU time or bandwidth, and [real machines](six-hundred-nodes.md) were far slower.
+
+## Independent check
+
+A model that had not written the directory or the route changes tried to break them.
+
+| Tried | Outcome |
+| --- | --- |
+| The fault simulator never had enough nodes for a directory. One seed in five now has one from two to four nodes on | 660 such seeds passed, with crashes, fences, partitions and a copied bucket |
+| A directory on each of two synchronized buckets | No node was vouched for across them. The test fails if a directory vouches for all members |
+| Every route change is reported lost and arrives up to 20 s late, through three crashes | Every cell was served, and no node fenced |
+| The directory crashes at a joining node's first query | The node joins |
+| Ten processes of 60a4fa4 and four new ones, with an old directory that is then killed | All joined, and no command failed or was lost |
+| The directory's reads of leases hang | [Broke](bugs/ownership/stalled-directory.md), and is fixed |
+
+By reading only: a fenced node is no member, so nobody vouches for it, and a lease from a peer never replaces a known one.
 
 ## The vote on the `Date`
 

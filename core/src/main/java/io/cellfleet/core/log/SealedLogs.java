@@ -61,7 +61,8 @@ public final class SealedLogs {
 
   /** Like {@link #readRecords}, on the node that has probably read the log already. */
   public CompletableFuture<List<LogRecord>> fetchRecords(LogDescriptor log, String client) {
-    return discoverFencer(log.getWriter()).thenCompose(_ -> querySealer(log, client, MAX_THROTTLED_RETRIES));
+    return discoverFencer(log.getWriter())
+        .thenCompose(_ -> querySealer(log, client, MAX_THROTTLED_RETRIES));
   }
 
   /** After a restart of the fleet, a node starts its first recoveries before it knows all peers. */
@@ -76,10 +77,12 @@ public final class SealedLogs {
                     .filter(fencer -> !fencer.isEmpty())
                     .map(fencer -> membership.discoverIncarnation(fencer, Priority.OWNERSHIP))
                     .orElseGet(() -> completedFuture(null)));
-    return scope.limitWait(discovery.thenApply(_ -> true), membership.scaleInterval(QUERY_TIMEOUT), false);
+    return scope.limitWait(
+        discovery.thenApply(_ -> true), membership.scaleInterval(QUERY_TIMEOUT), false);
   }
 
-  private CompletableFuture<List<LogRecord>> querySealer(LogDescriptor log, String client, int remainingRetries) {
+  private CompletableFuture<List<LogRecord>> querySealer(
+      LogDescriptor log, String client, int remainingRetries) {
     Member sealer = membership.findMember(selectSealer(log.getWriter()));
     if (sealer == null) {
       // If this node is the fencer, it shares the content only after it has announced the fence.
@@ -99,7 +102,9 @@ public final class SealedLogs {
             return querySealer(log, client, remainingRetries);
           }
           return remainingRetries > 0 && bucket.isReadThrottled()
-              ? scope.sleep(RETRY_INTERVAL).thenCompose(_ -> querySealer(log, client, remainingRetries - 1))
+              ? scope
+                  .sleep(RETRY_INTERVAL)
+                  .thenCompose(_ -> querySealer(log, client, remainingRetries - 1))
               : readRecords(log, client);
         });
   }

@@ -169,7 +169,13 @@ final class MeteredFleet {
             delayNanos,
             () -> {
               var process =
-                  new MeteredProcess(config, options.messageMicros, system, random.split(), store, processesByPort);
+                  new MeteredProcess(
+                      config,
+                      options.messageMicros,
+                      system,
+                      random.split(),
+                      store,
+                      processesByPort);
               processesByPort.put(port, process);
               processes.add(process);
               process.callNode(Node::start, _ -> unavailableCount--);

@@ -181,10 +181,14 @@ final class MeteredProcess implements Scheduler {
       actor.sendTask(
           receiver.actor,
           () ->
-              receiver.work.handleMessage(request.size(), () -> receiver.servePeer(
-                  target,
-                  request,
-                  result -> receiver.actor.sendTask(actor, () -> callback.accept(result)))));
+              receiver.work.handleMessage(
+                  request.size(),
+                  () ->
+                      receiver.servePeer(
+                          target,
+                          request,
+                          result ->
+                              receiver.actor.sendTask(actor, () -> callback.accept(result)))));
     }
   }
 
@@ -200,10 +204,12 @@ final class MeteredProcess implements Scheduler {
         node.handlePeerRequest(request),
         response -> {
           peerBytes += response.size();
-          work.handleMessage(response.size(), () -> {
-            inboundCalls.remove(caller);
-            caller.accept(new PeerResult.Answered(response));
-          });
+          work.handleMessage(
+              response.size(),
+              () -> {
+                inboundCalls.remove(caller);
+                caller.accept(new PeerResult.Answered(response));
+              });
         });
   }
 

@@ -30,9 +30,10 @@ public final class FailureVote {
   private static final Duration FENCE_LIMIT_PERIOD = Duration.ofSeconds(30);
 
   /**
-   * A vote costs up to 192 calls and a read of the store. If the network is congested, every node has
-   * suspects and no vote ends, so votes would keep it congested. A node therefore holds at most
-   * this many votes per second that reach their timeout, on average over {@code TIMEOUT_RATE_PERIOD}.
+   * A vote costs up to 192 calls and a read of the store. If the network is congested, every node
+   * has suspects and no vote ends, so votes would keep it congested. A node therefore holds at most
+   * this many votes per second that reach their timeout, on average over {@code
+   * TIMEOUT_RATE_PERIOD}.
    */
   private static final double MAX_TIMEOUT_RATE = 0.1;
 

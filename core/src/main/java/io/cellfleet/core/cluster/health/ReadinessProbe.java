@@ -43,7 +43,11 @@ public final class ReadinessProbe {
   private long startNanos;
 
   public ReadinessProbe(
-      TaskScope scope, Bucket bucket, BucketBarrier barrier, Membership membership, PeerObserver observer) {
+      TaskScope scope,
+      Bucket bucket,
+      BucketBarrier barrier,
+      Membership membership,
+      PeerObserver observer) {
     this.scope = scope;
     this.bucket = bucket;
     this.barrier = barrier;
@@ -55,8 +59,12 @@ public final class ReadinessProbe {
   public CompletableFuture<Boolean> confirmLease() {
     if (result.isDone() && scope.hasElapsed(startNanos, RESULT_TTL)) {
       startNanos = scope.readNanos();
-      // The GET of the lease precedes those of recoveries, and can take all of a throttled node's rate.
-      result = bucket.isReadThrottled() && membership.getMembers().size() > MAX_SMALL_PEER_COUNT ? askPeers(new CompletableFuture<>()) : askStore();
+      // The GET of the lease precedes those of recoveries, and can take all of a throttled node's
+      // rate.
+      result =
+          bucket.isReadThrottled() && membership.getMembers().size() > MAX_SMALL_PEER_COUNT
+              ? askPeers(new CompletableFuture<>())
+              : askStore();
     }
     return result;
   }

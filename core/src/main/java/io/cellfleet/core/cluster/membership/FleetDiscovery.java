@@ -100,7 +100,8 @@ public final class FleetDiscovery {
 
   /** Learns the leases of all {@code incarnations} that have a readable one. */
   public CompletableFuture<Void> discoverIncarnations(List<String> incarnations) {
-    return runRound(selectUnknown(incarnations.stream().sorted().toList()), firstReadCount, scope.readNanos());
+    return runRound(
+        selectUnknown(incarnations.stream().sorted().toList()), firstReadCount, scope.readNanos());
   }
 
   /** Learns the lease of a node that has called this one, if that lease is in the bucket. */
@@ -200,7 +201,10 @@ public final class FleetDiscovery {
     return unknownCount > MAX_UNSHARED_READ_COUNT
         && !scope.hasElapsed(startNanos, BUSY_PEER_TIMEOUT)
         && membership.getMembers().stream()
-            .anyMatch(member -> (member.proven || member.answeredProofRequest) && !member.foreign && !member.isGone());
+            .anyMatch(member ->
+                (member.proven || member.answeredProofRequest)
+                    && !member.foreign
+                    && !member.isGone());
   }
 
   /**
@@ -289,7 +293,8 @@ public final class FleetDiscovery {
           LeaseList answer = reply.response().getLeases();
           addLeases(answer);
           return answer.getIncomplete()
-              ? queryDirectory(finder, unknown, answer.getLeasesCount() > 0 ? 0 : emptyAnswerCount + 1)
+              ? queryDirectory(
+                  finder, unknown, answer.getLeasesCount() > 0 ? 0 : emptyAnswerCount + 1)
               : completedFuture(reply.response().hasLeases());
         });
   }

@@ -47,7 +47,8 @@ final class LinkMonitor {
 
   /**
    * Each silent or relayed link beyond that count lengthens the interval of all probes by this
-   * much, and each silent one that of searches. Their calls could otherwise sustain the congestion that has made the links silent.
+   * much, and each silent one that of searches. Their calls could otherwise sustain the congestion
+   * that has made the links silent.
    */
   private static final Duration PROBE_INTERVAL_PER_LINK = Duration.ofMillis(20);
 
@@ -83,7 +84,9 @@ final class LinkMonitor {
 
   private final Map<Member, Repair> repairs = new HashMap<>();
 
-  /** The silent or relayed links beyond {@code MAX_FAST_SEARCH_LINK_COUNT}, as of the latest tick. */
+  /**
+   * The silent or relayed links beyond {@code MAX_FAST_SEARCH_LINK_COUNT}, as of the latest tick.
+   */
   private long excessLinkCount;
 
   private long excessSilentLinkCount;
@@ -169,7 +172,8 @@ final class LinkMonitor {
   private long countExcessLinks(Predicate<Member> filter) {
     return repairs.size() <= MAX_FAST_SEARCH_LINK_COUNT
         ? 0
-        : Math.max(0, repairs.keySet().stream().filter(filter).count() - MAX_FAST_SEARCH_LINK_COUNT);
+        : Math.max(
+            0, repairs.keySet().stream().filter(filter).count() - MAX_FAST_SEARCH_LINK_COUNT);
   }
 
   /** A heartbeat that is merely late, like many others, would be as late through a relay. */
@@ -188,7 +192,11 @@ final class LinkMonitor {
     Duration probeInterval = relayed || member.isGone() ? SLOW_PROBE_INTERVAL : PROBE_INTERVAL;
     if (!repair.probing
         && (relayed || !member.isReachable())
-        && scope.hasElapsed(repair.probeNanos, membership.scaleInterval(probeInterval).plus(PROBE_INTERVAL_PER_LINK.multipliedBy(excessLinkCount)))) {
+        && scope.hasElapsed(
+            repair.probeNanos,
+            membership
+                .scaleInterval(probeInterval)
+                .plus(PROBE_INTERVAL_PER_LINK.multipliedBy(excessLinkCount)))) {
       repair.probing = true;
       repair.probeNanos = scope.readNanos();
       scope.spawn(
@@ -219,7 +227,9 @@ final class LinkMonitor {
         repairs.size() > MAX_FAST_SEARCH_LINK_COUNT
             ? MAX_SEARCH_DOUBLINGS
             : Math.clamp(repair.searchCount - 1, 0, MAX_SEARCH_DOUBLINGS);
-    return membership.scaleInterval(MIN_SEARCH_INTERVAL.multipliedBy(1L << doublingCount)).plus(SEARCH_INTERVAL_PER_LINK.multipliedBy(excessSilentLinkCount));
+    return membership
+        .scaleInterval(MIN_SEARCH_INTERVAL.multipliedBy(1L << doublingCount))
+        .plus(SEARCH_INTERVAL_PER_LINK.multipliedBy(excessSilentLinkCount));
   }
 
   /**

@@ -86,7 +86,10 @@ public final class OrphanScanner implements RouteRepair {
    */
   private static final int MAX_PENDING_RECOVERIES = 8;
 
-  /** After its join, a node waits for {@code MAX_PENDING_RECOVERIES} for at most this long, or longer in a large fleet. */
+  /**
+   * After its join, a node waits for {@code MAX_PENDING_RECOVERIES} for at most this long, or
+   * longer in a large fleet.
+   */
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(10);
 
   /** The progress on one route. A newer route of the shard starts afresh. */
