@@ -42,6 +42,8 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Telling a bucket from its copy](fleet-identity.md)
 - [Fleet size](fleet-size.md)
 - [Starts and crashes of 600 nodes](linear-joins.md)
+- [600 nodes on real machines](six-hundred-nodes.md)
+- [The store's writes at 600 and 1,000 nodes](store-budget.md)
 
 ## The store
 

@@ -58,10 +58,10 @@ With [extended leases](store-budget.md), keyed commands and 10-20 s of traffic b
 | All 600 restart | 18.7 s and **24.1 s**. A third was stopped unfinished, on earlier code | 20 s |
 | 1,000 start | 25.7 s. Before, 30% of the shards were claimed after 30 s | |
 
-The crash is still bound by the throttle. In the slow restart, the shared logs were sealed about 100 times instead of 6, by nodes that did not know the writer's fencer yet,
+The crash is still bound by the throttle. In the slow restart, the reads of marks suggest that the shared logs were sealed about 100 times instead of 6, probably by nodes that did not know the writer's fencer yet,
 and the reads were throttled for 8 s. A node now looks that fencer up, and waits for it while reads are throttled. With three retries that saved only a tenth of the logs'
 reads, so it has twenty; that was not measured by itself. At 1,000 nodes the directory's listing outlasted a query, and the nodes listed 31,000 pages themselves. They now
-ask up to four times, which left 300. The delay of the claim ranks now runs on a clock that slows with the orphans' number, because the last orphans were read by every node with a request.
+ask up to four times, which left 300. The delay of the claim ranks now runs on a clock that slows with the orphans' number, because the last orphans could be read by every node with a request.
 
 None of these runs has CPU time or bandwidth, and [real machines](six-hundred-nodes.md) were far slower.
 
