@@ -88,9 +88,17 @@ class DamagedSegmentTest {
 
   @Test
   void reportsRunOfSegmentsThatHeldAllCopiesOfBatch() {
-    writeAndCrash(1).subList(20, 100).forEach(this::truncateSegment);
+    List<String> keys = writeAndCrash(1);
+    keys.subList(20, 100).forEach(this::truncateSegment);
 
     assertDamageReported();
+
+    // The repeated attempts add no seals.
+    String logPrefix = keys.get(20).substring(0, keys.get(20).lastIndexOf('/'));
+    Map<String, ByteString> log = segments.subMap(logPrefix + "/", logPrefix + "0");
+    int objectCount = log.size();
+    fleet.runSeconds(60);
+    assertThat(log).hasSize(objectCount);
   }
 
   @Test

@@ -118,7 +118,7 @@ public final class LogRecovery {
     return fenceLease(lease, reason)
         .thenCompose(result ->
             result instanceof CasResult.Applied<Lease>
-                ? recoverIncarnation(result.current())
+                ? recoverIncarnation(prepareTakeover(lease), completedFuture(result))
                 : completedFuture(null));
   }
 

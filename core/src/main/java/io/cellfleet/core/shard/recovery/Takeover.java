@@ -1,5 +1,8 @@
 package io.cellfleet.core.shard.recovery;
 
+import io.cellfleet.core.proto.LeaseState;
+import io.cellfleet.core.storage.segment.LogSealer;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Suppliers;
@@ -37,8 +40,10 @@ public final class Takeover {
     this.sealedLogs = sealedLogs;
     for (WrittenLog written : version.value().getWrittenLogsList()) {
       if (version.value().getLogsList().contains(written.getLog())) {
+        LogSealer sealer = sealedLogs.createSealer(written.getLog());
+        // After an earlier attempt the log ends in seals, above which the faster way would add more.
         Supplier<CompletableFuture<LogContent>> sealing =
-            sealedLogs.createSealer(written.getLog()).prepareSealing(written);
+            version.value().getState() == LeaseState.LIVE ? sealer.prepareSealing(written) : sealer::sealAndRead;
         writtenLogs.put(
             written.getLog(),
             Suppliers.memoize(() -> sealedLogs.findContent(written.getLog()).orElseGet(sealing)));
