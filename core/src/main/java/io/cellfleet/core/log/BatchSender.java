@@ -61,6 +61,7 @@ final class BatchSender {
   private final CoalescingTask checkTask;
   private final CoalescingTask failureCheckTask;
   private final HedgeDelay hedgeDelay = new HedgeDelay();
+  private final BatchPacer pacer = new BatchPacer();
 
   /** Oldest first. The first is unconfirmed. */
   private final Queue<PendingBatch> pendingBatches = new ArrayDeque<>();
@@ -116,6 +117,11 @@ final class BatchSender {
     return bucket.isFleetThrottled() || bucket.isCongested()
         ? delay.multipliedBy(THROTTLED_DELAY_FACTOR)
         : delay;
+  }
+
+  /** Returns the least time between two batches. */
+  Duration getBatchInterval() {
+    return pacer.computeInterval(selector.getBatchInterval());
   }
 
   /** Returns how long the oldest unconfirmed batch has waited. */
@@ -229,6 +235,10 @@ final class BatchSender {
           response.ifPresent(answer -> {
             if (answer.getThrottled()) {
               bucket.recordWriterThrottle();
+            }
+            if (!log.getWriter().equals(lease.getIncarnation())) {
+              pacer.recordCall(
+                  scope.readNanos() - sendNanos - 1_000L * answer.getTiming().getStoreMicros());
             }
             latestTiming =
                 new CommitTiming(

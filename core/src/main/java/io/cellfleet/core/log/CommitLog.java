@@ -70,7 +70,7 @@ public final class CommitLog {
     this.rollUps = rollUps;
     this.archiver = archiver;
     this.counters = counters;
-    this.sendTask = new CoalescingTask(scope, selector::getBatchInterval, this::sendNextBatch);
+    this.sendTask = new CoalescingTask(scope, sender::getBatchInterval, this::sendNextBatch);
     this.unsentRecords = LogBatch.newBuilder().setIncarnation(incarnation);
   }
 

@@ -1,19 +1,18 @@
 package io.cellfleet.core.shard.recovery;
 
-import io.cellfleet.core.proto.LeaseState;
-import io.cellfleet.core.storage.segment.LogSealer;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Suppliers;
 import io.cellfleet.core.log.LogClient;
 import io.cellfleet.core.log.SealedLogs;
 import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.WrittenLog;
 import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.segment.LogContent;
+import io.cellfleet.core.storage.segment.LogSealer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,9 +40,12 @@ public final class Takeover {
     for (WrittenLog written : version.value().getWrittenLogsList()) {
       if (version.value().getLogsList().contains(written.getLog())) {
         LogSealer sealer = sealedLogs.createSealer(written.getLog());
-        // After an earlier attempt the log ends in seals, above which the faster way would add more.
+        // After an earlier attempt the log ends in seals, above which the faster way would add
+        // more.
         Supplier<CompletableFuture<LogContent>> sealing =
-            version.value().getState() == LeaseState.LIVE ? sealer.prepareSealing(written) : sealer::sealAndRead;
+            version.value().getState() == LeaseState.LIVE
+                ? sealer.prepareSealing(written)
+                : sealer::sealAndRead;
         writtenLogs.put(
             written.getLog(),
             Suppliers.memoize(() -> sealedLogs.findContent(written.getLog()).orElseGet(sealing)));
