@@ -1,7 +1,7 @@
 # The workload sale: 100 million cells through a deploy
 
 **Result.** In simulation, 60 nodes with 1 TB meet every target of `sale` for warm and cold cells. The hot cell and the subscriptions are not part of that simulation.
-A node now loads 128 cells at once instead of 32.
+A node now loads 128 cells at once instead of 32. **Neither `sale` nor `sale-three` has run at full size on real processes.**
 
 ## How it was measured
 
@@ -10,7 +10,7 @@ A node now loads 128 cells at once instead of 32.
 | Measurement | Real | Absent |
 | --- | --- | --- |
 | `simulator/sale`, **simulated** | 60 production nodes; the store's latency and limits; 1,024 shards, 139,000 cell files and their indexes; the rates of warm, dormant and new cells | CPU time and bandwidth; the hot cell, subscriptions and deletions. Warm cells are counters, and a key file has one entry |
-| `bench --workload sale-three`, real processes | All kinds of traffic, and stored keys | The size of the fleet |
+| `bench --workload sale-three`, real processes, scaled down | All kinds of traffic, and stored keys | The size of the fleet, and most of the data and the rates |
 | `CompactionBenchmark`, **simulated** | One shard's flushes and merges for a day, with the production classes, times 1,024 | The oldest run is only a handle, so its daily rewrite counts as 1 GB. Key files |
 
 Two cheaper simulations were rejected. With smaller cells, all data fits in memory and is prefetched, so no cell is cold. With fewer cells, the changes of a few minutes
@@ -57,7 +57,7 @@ I first took the 53 s for a collapse by retries. But a retry joins the load in p
 `LayerRuns` now has the sums and finds a hash by binary search in each run. Its gain in CPU time was not measured on real processes.
 
 **A split counted keys twice.** Three real nodes started on one shard with 243 million keys, and split it before its filters were loaded. They then refused new keys for more than 90 s, until
-the run gave up. That was a [known limit](idempotency-keys.md#independent-check), which had only been seen with 20,000 keys.
+the run gave up. That was a [known limit](idempotency-keys.md#independent-check), which had only been seen with 20,000 keys. It has been fixed since, but that run was not repeated.
 
 ## Real processes
 
