@@ -78,9 +78,41 @@ The last node had restarted after 46 s and 48-51 s. The simulator does not model
 | The deploy's duration | 38.9-39.8 s | 43.1 and 44.9 s |
 | The feed's delay in the deploy, p99 | | **84 and 102 s**, with no violation in 330,684 changes |
 
-That delay misses the target of 5 s. It was highest in the warm-up and then fell, so the consumer was probably still reading the preload, about 400 MB, at roughly 3 MB/s. That was not traced.
-A page takes at least five round trips in sequence, ends at 2 to 4 MiB, and rereads all chunks of a larger epoch. A cursor that divides an epoch by chunk instead of by hash would avoid the rereading.
-The delay of a consumer that has caught up was measured only at 300 requests/s, and the cost at 30,000 requests/s not at all.
+That delay missed the target of 5 s. It was highest in the warm-up and then fell, as the consumer read the preload at roughly 3 MB/s. The next section derives that rate from the code; the old reader was not profiled.
+
+### A faster consumer
+
+Pages follow each other, so a consumer's rate is a page's size divided by its duration. A page ended at 2 to 4 MiB, and took at least five round trips in sequence, about 0.5 s
+on this store. That bounds the rate at 4-8 MB/s, and 15,000 changes/s are 4.3 MB/s. A larger epoch was worse: its changes were sorted by hash, so each of its pages read all of its chunks again.
+
+The sort existed because two owners can change one cell in one epoch, and handoffs in both directions leave no valid order of whole nodes. Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| A handoff begins a new epoch | A deploy would push the clock ahead of the time |
+| Chunks sorted by hash, with their ranges in the manifest | A node's shards are scattered, so each page still reads a chunk of each of 60 nodes |
+| An index in each chunk, and ranged reads | A further round trip, and a GET per node for each page |
+| The reader first scans a large epoch for conflicts | It reads everything twice, and the cursor must carry the conflicts |
+| A rank in the record: its generation in the epoch of its owner's first change to the shard, and otherwise 0 | Chosen. Chunks are divided by rank, a manifest is in the feed's order, and a cursor is a chunk's index. The rank is in the record because a zombie and its recovery must write the same chunks |
+
+The rank costs a node one more PUT for each generation that it first writes in a second. It relies only on the clock's existing invariant, and `spec/history.pml` does not model it.
+The simulator detects its removal within four seeds, and `ChangeFeedTest` does too.
+
+A page now has up to 16 MiB, and takes four round trips: the settings, the head, the manifests, and all chunks at once. The second read of the settings overlaps them.
+A snapshot's ranges are read in parallel too, and the `changes` command and the sink fetch the next page while they process one. These changes were measured only together.
+
+On `tenth`, with the fleet, the store and the generator on 8 cores, the delay's p99 was 2.8 s in the warm-up and 2.9 s in the deploy, with no violation in 169,816 changes.
+The consumer had kept up with the preload, 373 MB in 24 s. That preload was probably slower than on the 32-core VM, where the run was not repeated.
+
+For the rate, a script wrote chunks and manifests of 60 writers into the history of one idle node, over 400,020 carts. The store, the node, the consumer and PostgreSQL 15
+ran at low priority on a machine with a load average of about 60. One run each, from the first request on, with a cold node:
+
+| History | Python over HTTP, which parses each page and checks each version before the next request | The sink |
+| --- | --- | --- |
+| 15,000 changes a second of 290 bytes | 26,000/s for 22 s. A page of 58,000 took 0.6-1.5 s, and the consumer the other 60% of the time | 25,900/s for 29 s |
+| Four seconds of 66 MB each, in changes of 1.8 KB | 21 MB/s. A page took 0.3-1.1 s | 13 MB/s |
+
+The round trips alone would allow about 40 MB/s. The `changes` command, a snapshot's rate, and the old reader on this history were not measured.
 
 ## Independent check
 
@@ -101,6 +133,7 @@ A model that had not written the code read it against the manual, and forced the
 
 ## What went wrong
 
+- With random page sizes from 100 bytes on, three of 40 simulated consumers missed changes at the end. They paused for up to 20 s after each page. Pages now begin at 4 KiB, and a consumer with a backlog does not pause in the last phase.
 - Every peer response first carried the epoch. A relay's refusal is recognized by its exact bytes, so with history on it would have counted as an answer. Now only the answers to forwarded requests have it.
 - The reader first took two round trips for each second of history, so a snapshot's hour would have taken about ten minutes to replay. `ReadAhead` needs each chunk's size to bound its memory, which is why the key has it.
 - The collector first deleted everything under `history/` that had another id, which included any object of a user with that prefix.
@@ -110,6 +143,7 @@ A model that had not written the code read it against the manual, and forced the
 ## Limits
 
 - Every node holds 8 bytes for each file of each snapshot, outside the memory plan: about 24 MB at 1 TB.
-- An epoch above a page's 4 MiB is read again for each page, so one consumer falls behind a bulk load. The first estimate of its limit, 20 MB a second, appears to be several times too high.
+- A node's four reads of the feed are outside the memory plan. Their pages shrink with the heap, from 16 MiB to 4 MiB.
+- One consumer's pages are sequential. A cursor is known before its chunks are read, so returning it early would let a consumer overlap pages. That was not built.
 - A cut holds the changes since its snapshot in memory, merged by cell, and 24 bytes for each idempotency key.
 - If the store's time and most wall clocks jump forward together, the epoch stays ahead. It then advances once in 2.5 s until the time has caught up, and `--at` is refused for that period.
