@@ -2,11 +2,14 @@ package io.cellfleet.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +65,17 @@ final class HeapPreallocatorTest {
         .isLessThan(64);
   }
 
+  /**
+   * Omits the libraries that the reporter does not use. The index of a large JAR would take a
+   * medium page of ZGC, which is half of the tolerance.
+   */
+  private static String buildClassPath() {
+    return Pattern.compile(File.pathSeparator)
+        .splitAsStream(System.getProperty("java.class.path"))
+        .filter(entry -> !entry.endsWith(".jar") || entry.contains("slf4j-api"))
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+
   private static List<Long> runReporter(
       String collectorFlag, String maxHeapFlag, String stateMebibytes, boolean isCancelled)
       throws Exception {
@@ -73,7 +87,7 @@ final class HeapPreallocatorTest {
                 "-Xms16m",
                 maxHeapFlag,
                 "-cp",
-                System.getProperty("java.class.path"),
+                buildClassPath(),
                 HeapReporter.class.getName(),
                 stateMebibytes,
                 Boolean.toString(isCancelled))
