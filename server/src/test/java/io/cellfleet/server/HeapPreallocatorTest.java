@@ -72,7 +72,7 @@ final class HeapPreallocatorTest {
   private static String buildClassPath() {
     return Pattern.compile(File.pathSeparator)
         .splitAsStream(System.getProperty("java.class.path"))
-        .filter(entry -> !entry.endsWith(".jar") || entry.contains("slf4j-api"))
+        .filter(entry -> !entry.endsWith(".jar") || entry.matches(".*(slf4j-api|cellfleet-)[^/]*"))
         .collect(Collectors.joining(File.pathSeparator));
   }
 
