@@ -1,5 +1,6 @@
 package io.cellfleet.core.shard.recovery;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -212,7 +213,24 @@ public final class ShardClaimer {
                     record,
                     new ShardOwner.Assigned(transfer.getSuccessor()),
                     record.getInlineChangesList())
-                .addAllInlineChanges(Lists.transform(resolved, LogRecord::getChange)));
+                .addAllInlineChanges(Lists.transform(resolved, LogRecord::getChange)))
+        .thenCompose(next ->
+            transfers.fitsInline(next.getInlineChangesList())
+                ? completedFuture(next)
+                : requireCurrent(record).thenApply(_ -> next));
+  }
+
+  /**
+   * An outdated record would add all changes since an earlier checkpoint to a write that must fail.
+   */
+  private CompletableFuture<Void> requireCurrent(OwnershipRecord record) {
+    return store
+        .readRecord(ShardId.of(record), Priority.OWNERSHIP)
+        .thenAccept(current ->
+            checkState(
+                current.value().equals(record),
+                "The record of shard %s has changed",
+                ShardId.of(record)));
   }
 
   /**
