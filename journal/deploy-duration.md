@@ -1,7 +1,8 @@
 # A shorter turn for each node
 
 **Decision.** A node joins while it warms up, and only its readiness waits. The default shutdown delay ends once steady clients have left, and a health check can
-declare its detection time. A turn fell from 7.4 to 6.0 s on a shared machine. **The target of 5.5 s is missed**, and a surge of 60 nodes was not run.
+declare its detection time. A turn fell from 7.4 to 6.0 s on a shared machine. [A second design](#overlapping-the-waits-for-the-store) took `tenth` from 6.6 to 5.7 s
+per node, so **the target of 5.5 s is still missed**.
 
 ## Problem
 
@@ -58,7 +59,7 @@ exit and 3.5 s to become ready, in three runs. **On 60 VMs with 12% median steal
 `examples/deploy-scenario/run` took 12.2-13.4 s per node behind HAProxy's default checks, and 8.9-9.9 s with checks every 250 ms and a declaration, on three busy cores.
 Neither failed one of its 20,000 and 13,200 commands.
 
-## What remains
+## What remained after that
 
 Of 6.0 s: the drain 1.7, retiring 0.45, the exit 0.3, the JVM and the application 1.4, and the join 2.1. Drains lengthen from 1.0 to 2.3 s during a deploy, probably because
 their targets are new JVMs on shared cores.
@@ -66,3 +67,64 @@ their targets are new JVMs on shared cores.
 - The bucket's probe has four round trips. One could go, but it shows that a GET's ETag works in a condition.
 - Starting the probe and the lease before the application has loaded would write to the bucket for a version that cannot start.
 - ZGC's AOT cache holds no linked classes in JDK 25. My comparison with other collectors was void, because their caches did not match the heap size.
+
+## Overlapping the waits for the store
+
+A throwaway program ran deploys on core's `TestFleet`, in virtual time, with 20-150 ms per store request and 200 commands/s, and printed each request.
+It has no CPU time and almost no state. It gave 37 s for six nodes, where `tenth` takes 39-41.
+
+**I had blamed the drain on cold JVMs, wrongly:** it took 1.9 s in virtual time too. A new node accepted three moves at once, so that requests do not wait behind
+state transfers. But a move mostly waits for the store: the successor's name, its mark and a commit. That limit also explains why ten concurrent moves had meant only five.
+
+| Change | By itself, means of 30 restarts in virtual time |
+| --- | --- |
+| The probe continues when a race has its winner, and checks the losers meanwhile | Join 1.57 to 1.42 s |
+| The first three races with a peer run concurrently, at delays of -50, 0 and 50 ms. Any double success still refuses it | Join 1.57 to 1.44 s; with both, 1.26 |
+| A new node's limit of three counts only the moves that still send state. The source's limit stays six | Drain 1.90 to 1.19 s |
+
+`bench --workload tenth --scenario warmup:15s,deploy`, on an otherwise idle machine of 32 cores, three alternating runs each. The first had 2% steal.
+
+| | c45fbee5 | With the three changes |
+| --- | --- | --- |
+| Duration, s | 40.8, 39.0, 39.9 | **34.7, 34.4, 34.0** |
+| Median until drained; until the exit; start to ready, s | 1.9-2.1; 2.5-2.8; 2.8-3.1 | 1.2-1.3; 1.9-2.1; 2.7 |
+| Write p99.9, ms | 104, 103, 97 | 99, 98, 101 |
+| Write p99; slowest | 83-86; 159-166 | 83-85; 140-160 |
+| Moves per cell | 1.22, 1.18, 1.23 | 1.21, 1.24, 1.21 |
+| Shards that a drain had to return to a recent owner | 0, 0, 1 | 4, 4, 0 |
+
+Nothing was refused. I did not trace the last row. Both columns' p99.9 exceed the 91-94 ms of ceed451f, whose runs had 10 s more load before the deploy; I did not separate the two causes.
+
+**Of 5.7 s per node,** the gate's observation of the canary is 0.9, since six nodes share its 5.3 s. Sixty would take about 4.9 s each. The drain is 1.25, the retirement and the exit 0.8,
+the JVM and the application 1.0, and the join on a cold JVM 1.7. The warm-up's minimum of 2 s would allow about 0.3 s less.
+
+| Not done | Why |
+| --- | --- |
+| Writing the lease during the probe | A node on an unusable bucket would leave a lease at each start, and count as a failed canary |
+| Contacting peers before the marker exists, or listing them twice | One round trip, for another order of the protocol or another LIST |
+| Reading the lease's mark beside its write | One round trip. It seems safe, and is the next step |
+| A shorter observation of the canary | It weakens the gate |
+
+### Moves per cell
+
+The first node's cells can only go to old nodes, so six nodes need 1.167. The canary then gets half a share. With the second node's share it would exceed the limit of 1.3, and
+the excess moves twice. Three seeds each, in virtual time:
+
+| Design | Moves | Cost |
+| --- | --- | --- |
+| As it is. **Kept** | 1.17-1.21; before the changes, 1.20-1.22 | The target of 1.2 is missed |
+| The canary gets a quarter of a share | 1.16-1.18 | The gate has half the samples of a rare method |
+| A successor may have 1.5 shares | 1.16-1.17 | The newest JVM has 50% more load and state until the deploy ends |
+
+Neither is worth 3% of the moves. With 60 nodes, the excess is under 0.01.
+
+### Event streams in the warm-up
+
+The warm-up ends by time, so its streams can only compete for CPU. A node joined one peer on four cores, seven times each and alternately, beside other fleets on the machine.
+With streams it was ready after 3.0-3.9 s (median 3.1) and 9.9 CPU-seconds, and without after 2.7-4.1 s (3.4) and 10.5. So no cost showed, and they stay. Their gain is still unmeasured.
+
+### A joining node that loses all peers
+
+`JoinScenarios` still misses its 10 s on a saturated machine: 11.6 s, beside the rest of CI. The join is not the cause. In one log from eight cores of its own, the node
+joined, fenced a peer 1.9 s later, had recovered its log after 3.3 s, and claimed the first shard after 3.6 s. It logged slow requests until at least 7.9 s, presumably while the cold
+JVM loaded all cells and served the backlog. That run's verdict was not captured, and nothing was changed for this case.

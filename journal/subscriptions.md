@@ -76,7 +76,7 @@ The warm-up also opens streams now. With both, in three alternating runs on 8 co
 | Duration, s | 30.2-31.4 | 34.3-34.8 |
 | No streams: write p99 | 112, 111, 114 | 123, 108, 109 |
 
-The warm-up's own gain was not measured. Without streams, the deploy's write p99.9 was 178, 141 and 144 ms before, and 183, 154 and 153 ms after.
+The warm-up's own gain was not measured; it [costs a start nothing measurable](deploy-duration.md#event-streams-in-the-warm-up). Without streams, the deploy's write p99.9 was 178, 141 and 144 ms before, and 183, 154 and 153 ms after.
 
 **With a hot cell, the deploy still misses the target.** In a further run on a busier machine, p99 was 1,004 ms. Each event was about 100 ms old when it was
 written, but one pass over a node's 3,000 subscribers took up to 1.4 s: a loop that is short of CPU time gives its slices of 0.25 ms too small a share.
