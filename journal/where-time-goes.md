@@ -122,3 +122,36 @@ after 34 s, and its first 10,000 reads took over 20 s.
 The second run was bound by the writer's link. Since then the writer [compresses](log-bytes.md) its repeated records, backs off on a slow link, and
 [owns no shards](writer-takeover.md#a-writer-without-shards). One machine of 32 cores is still saturated by this load, so it cannot show their effect.
 Does the store's stage now stay at 55-60 ms through the deploy, and what sets the tail then?
+
+### The table
+
+One run of b471db74, with the same machines and method, and without the final crash. The generators had 25% steal, and the network probe took 4; 44; 107 ms.
+That is between the two earlier runs, so the tables again do not compare the commits alone.
+
+| | Half, or typical | 90% | Last, or slowest | Limit | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| **The deploy: machines finished after, s** | 210 | 383 | **428** | 198 | Waiting for others |
+| One machine's turn, s | 6.7 | 8.8 | 13.2 | 3.3 | A machine with 52% steal |
+| - The gate; the drain; the exit | 0.2; 1.8; 0.5 | 0.3; 2.9; 1.2 | 5.4; 5.4; 1.9 | 0; 0.2; 0.1 | |
+| - The JVM; the warm-up and the join | 1.7; 2.3 | 2.6; 2.9 | 5.2; 5.7 | 1.9; 1.1 | |
+| **A write, ms: p50; p99; p99.9** | **85** | p99: **267** | p99.9: **494**; 1,703 | 50; 79; 89 | Slow machines |
+| - The store: a segment and a mark | 68 | 160 | 115 | | It had the largest excess in 46% of the slowest 1%, and 12% of the slowest 0.1% |
+| - Hops: forward and log | 16 | 119 | 281 | 4 | The largest in 46% of the slowest 0.1% |
+| - Entry, queue and cell code | 5 | 48 | 207 | | The largest in 30%. One restarted machine, with 52% steal, was the entry of 20% |
+| - Handoffs | 0.04 | 1.2 | 2.7 | 0 | 0.07% of requests met one |
+| **A read, ms** | **62** | p99: **206** | p99.9: **436**; 1,721 | 31; 49; 55 | The same |
+| The 30 s before the deploy: a write; a read | 85; 66 | 248; 223 | 493; 473 | | One machine owned 63% of the slowest 0.1% of writes |
+| **A machine's 4 cores until 90% had finished, %** | Median | 90% | Highest | | |
+| - Computing; sending | 12; about 12 | 16 | 20 | | |
+| - Stolen; idle | 12; 62 | 31; 71 | 53; 79 | | |
+
+No promise was broken in 16.7 million operations, no node was fenced, and two requests got 429. The store received 79 MB/s, and 889 billed writes a second, for $418 a day.
+
+### The answer
+
+1. **The link no longer sets the tail.** Before the deploy, the store's stage took 57-59 ms even for the slowest writes, at 83 MB/s instead of 120.
+2. **The deploy adds nothing to p99.9.** The machines do: most of the slowest writes waited for a node or a hop, not for the store. Whether the targets hold on machines with
+   their own cores remains open.
+3. **The writer changed about ten times,** mostly because its own load made its round trips three times those of its peers, so that it counted as slow. The store's stage was
+   longer in the deploy; I did not separate new writers from the link. [Clients now call a lagging writer less often](writer-load.md).
+4. **A cell moved 1.44 times.** Of 1,607 moves, 932 were drains, 407 left slow nodes, and 143 left writers.

@@ -33,4 +33,5 @@ and every commit of the fleet waits for it. Such a writer now empties itself as 
 below 2,000 calls a second.
 
 It stays a full node in smaller fleets, where the others would each get over a tenth more load, and while it is the only node of its version, which the rollout gate must
-judge by its cells. Each change of the writer moves one node's share, or 0.017 moves per cell of `rumbold`. Its gain has not been measured by itself.
+judge by its cells. Each change of the writer moves one node's share, or 0.017 moves per cell of `rumbold`. On 60 noisy VMs the writer changed ten times, which
+added 0.13. The gain has not been measured by itself.
