@@ -13,6 +13,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Large runs on one machine](one-machine-runs.md)
 - [Two suspicions about backups and restores](leads-backup-restore.md)
 - [A commit in one round trip](paired-commits.md)
+- [A writer that is short of CPU](writer-load.md)
 - [Fewer bytes per commit](log-bytes.md)
 - [Surviving a damaged segment](damaged-segments.md)
 - [A handoff in one commit](logged-handoff.md)
