@@ -33,7 +33,7 @@ The command runs the whole repair twice, the first time without writing. That pr
 ## Tests
 
 `AcceptLossIT` runs a node process with a damaged layer beside concurrent writes, with all roll-ups, segments and marks of a crashed node damaged, and with two
-ownership records and a version mark. `CellFileTest` damages a file with a paged cell at every 3,001st byte.
+ownership records and a version mark. `CellFileTest` damages a file with a paged cell at every 3,001st byte. `CorruptionScenarios` accepts the loss after each of its kinds of damage on four nodes, but has not run since.
 
 ## Not done
 

@@ -70,6 +70,24 @@ So it halved the abnormal time, but saved no GET within those 13 s.
 
 In steady state, nothing is added to a request. A full node's evictor samples up to three times per tick instead of once, if it lags. That cost was not measured.
 
+### The crash, a second time
+
+Two runs with one seed, 25 s after the load began. In the second, the GETs correspond to about 5 s at the store's limit.
+
+| | Write p99 / slowest request, ms | GETs of layers; bytes |
+| --- | --- | --- |
+| As above | 4,074 / 6,128 | Not compared |
+| A wide read keeps only the cells with a recent command, two run at once, and the shard with the most misses per byte goes first | 3,740 / 5,407 | 1,739; 346 MB |
+
+The guess was that evicting the dormant cells slowed the wide reads. Removing that gained little. The slowest writes spent 3.8 of their 5.0 s waiting for a load, and the GETs showed why: hundreds of single
+loads were queued, and each read its cell although a wide read had loaded it meanwhile. A queued load now checks that, and a wide read also keeps the cells for which requests wait.
+
+With 100 reads/s in virtual time, that reduced the GETs from 172 to 109, and the backlog from 4.9 to 4.0 s. **It has not run on real processes.** If it is not enough, misses should wait for the wide read
+while the store throttles.
+
+`FullCacheTest` had allowed 240 GETs for one moment of the crash, and once needed 465: the dormant cells of eight wide reads had probably displaced those in use. It now allows 160 at three moments,
+and requires every cell in use to be resident afterwards.
+
 ## Checkpoints, oldest first
 
 With 683 shards per node, more checkpoints were due than the six slots could write. The largest went first, so a quiet shard never got one, and retained the

@@ -115,7 +115,7 @@ These held:
 After an outage that drops requests silently, the last cell is served 3-5.6 s after its end, probably because the timeout of a lost request has by then doubled to 5 s. That was left as it is.
 
 `keepsOneOrderThroughBrokenLinks` passed unchanged on eight free cores. Its descriptors ran out because the load's client took 85% of them, and the proxy in the same JVM needs two more for each
-connection. The client now takes 20% if there is a proxy.
+connection. The client now takes 20% if there is a proxy. The scenario has passed only once, so it is not yet in CI.
 
 ## Not done
 

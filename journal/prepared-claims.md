@@ -38,6 +38,21 @@ but its sender. The slowest cuts are those in which the node wrote its own log b
 
 In steady state nothing is added. A suspicion costs two GETs per shard of the suspect.
 
+## Real processes
+
+One run of `bench` with six nodes on eight cores, at 1,000 requests/s and with every connection through its proxy. The rest of the machine was running CI. Times are in ms from the fault.
+
+| Fault | Fence | Publication | Slowest request for the node's cells | Target |
+| --- | --- | --- | --- | --- |
+| Pause | 652 | 994 | **1,348** | 1,000 |
+| Cut from peers | 496 | 740 | 1,002 | 1,000 |
+| SIGKILL | 369 | 821 | **973** | 600 |
+| One broken link | | | 563, without a refusal | 1,000 |
+
+From the publication to the slowest answer took 150-350 ms. Claims used to end 500-650 ms after it, though in runs at three times this load. The pause came 12 s after the load began. Its fence was probably late because the permitted
+silence grows with the round trips of young JVMs, and its claims because their code had never run. Neither was traced, nor was the late fence after SIGKILL. **Three alternating runs are still missing:** an attempt
+ended every run at a timeout that I had set too low.
+
 ## What went wrong
 
 - **A fenced owner could overwrite the preparation.** A review found that the target of a handoff adopts a conflicting record with its own route, and so gets the ETag. It could then
