@@ -15,6 +15,7 @@ import io.cellfleet.core.storage.bucket.DeletionQueue;
 import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
+import io.cellfleet.core.storage.segment.MarkLane;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +79,8 @@ final class MarkWriter {
       DeletionQueue deletions,
       LogWriter writer,
       RequestPacer pacer,
+      MarkLane lane,
+      SealChecker sealChecker,
       int setSize) {
     this.scope = scope;
     this.bucket = bucket;
@@ -97,6 +100,8 @@ final class MarkWriter {
             lease,
             deletions,
             writer.getDescriptor(),
+            lane,
+            sealChecker,
             setSize,
             writeTask::requestRun);
   }
@@ -122,6 +127,11 @@ final class MarkWriter {
   CompletableFuture<Void> awaitMark(long index) {
     requiredSlot = writer.getHighestConfirmedSlot();
     writeTask.requestRun();
+    return markedIndex.awaitValue(index);
+  }
+
+  /** Like {@link #awaitMark}, for a batch that no segment may hold yet. */
+  CompletableFuture<Void> awaitCover(long index) {
     return markedIndex.awaitValue(index);
   }
 
@@ -233,6 +243,7 @@ final class MarkWriter {
     }
     if (result instanceof StoreResult.Stored) {
       long nowNanos = scope.readNanos();
+      pacer.recordLatency(nowNanos - attempt.startNanos());
       pacer.recordUpload(
           attempt.request().body().size(), nowNanos - attempt.startNanos(), nowNanos);
     }
@@ -268,9 +279,7 @@ final class MarkWriter {
     // Otherwise a mark of an earlier set may be the only one that covers a batch or names a slot.
     if (sets.isInCurrentSet(mark)
         && header.getSlot() >= markedSlot
-        && (writer.isStopped()
-            ? header.getLastBatchIndex() >= writer.getConfirmedIndex()
-            : header.getLastBatchIndex() >= markedIndex.getValue())) {
+        && header.getLastBatchIndex() >= markedIndex.getValue()) {
       sets.dropEarlierSets();
     }
     markedSlot = Math.max(markedSlot, header.getSlot());

@@ -106,7 +106,12 @@ public final class LogSealer {
     List<CompletableFuture<Boolean>> seals =
         startSeals(listed.lastSlot() + maxLateCount, log.getWindow());
     CompletableFuture<LogMark> mark =
-        reader.readFinalMark(CompletableFuture.anyOf(seals.toArray(CompletableFuture[]::new)));
+        reader.readFinalMark(
+            MarkLane.hasRing(log)
+                ? Futures.mapAll(lateSeals, Function.identity())
+                    .thenCompose(_ -> Futures.mapAll(seals, Function.identity()))
+                    .thenCompose(_ -> marks.freezeRing())
+                : CompletableFuture.anyOf(seals.toArray(CompletableFuture[]::new)));
     // This fails if the listed slot holds a seal. The general procedure tells that from damage.
     CompletableFuture<Boolean> listedRead =
         CorruptObjectException.recoverWith(
@@ -203,7 +208,12 @@ public final class LogSealer {
                         keys.stream()
                             .filter(key -> LogKeys.parseSlot(key) <= extent.lastSlot())
                             .toList())))
-        .thenCompose(_ -> bucket.listKeys(LogKeys.getMarkPrefix(log), "", Priority.SWEEP))
+        .thenCompose(_ ->
+            Futures.flatMapAll(
+                List.of(MarkLane.values()),
+                lane ->
+                    bucket.listKeys(
+                        lane.convertKey(LogKeys.getMarkPrefix(log)), "", Priority.SWEEP)))
         .thenCompose(bucket::deleteKeys);
   }
 
@@ -237,6 +247,14 @@ public final class LogSealer {
   }
 
   private CompletableFuture<Extent> sealLog() {
+    return sealSegments()
+        .thenCompose(extent ->
+            MarkLane.hasRing(log)
+                ? marks.freezeRing().thenApply(_ -> extent)
+                : completedFuture(extent));
+  }
+
+  private CompletableFuture<Extent> sealSegments() {
     return CorruptObjectException.recoverWith(
         sealAboveFloor(),
         corruption ->
@@ -334,13 +352,15 @@ public final class LogSealer {
           // window.
           long floorSlot = lastSlot + (written.getClosed() ? log.getWindow() : 0);
           if (written.getFloorSlot() >= floorSlot
-              && written.getFirstMark() == written.getEndMark()) {
+              && written.getFirstMark() == written.getEndMark()
+              && written.getFirstRingMark() == written.getEndRingMark()) {
             return completedFuture(null);
           }
           Lease.Builder raised = lease.value().toBuilder();
           WrittenLogs.getBuilder(raised, log)
               .setFloorSlot(Math.max(floorSlot, written.getFloorSlot()))
-              .setFirstMark(written.getEndMark());
+              .setFirstMark(written.getEndMark())
+              .setFirstRingMark(written.getEndRingMark());
           return leases
               .writeLease(raised, lease.etag(), priority)
               .thenCompose(_ -> publishFloor(lastSlot));
