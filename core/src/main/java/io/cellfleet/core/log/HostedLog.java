@@ -16,10 +16,8 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /**
@@ -39,8 +37,6 @@ final class HostedLog {
   private final LogDescriptor descriptor;
   private final LogWriter writer;
   private final MarkWriter marks;
-  private final Optional<MarkWriter> ring;
-  private final RequestPacer markPacer;
   private final SealChecker sealChecker;
 
   /** By client, in arrival order. No queue is empty. */
@@ -62,11 +58,7 @@ final class HostedLog {
       DeletionQueue deletions,
       LogWriter writer,
       MarkWriter marks,
-      Optional<MarkWriter> ring,
-      RequestPacer markPacer,
       SealChecker sealChecker) {
-    this.ring = ring;
-    this.markPacer = markPacer;
     this.scope = scope;
     this.lease = lease;
     this.deletions = deletions;
@@ -90,8 +82,7 @@ final class HostedLog {
 
   /** Completes once the log can commit without first creating its marks. */
   CompletableFuture<Void> prepareMarks() {
-    return CompletableFuture.allOf(
-        marks.prepareMarks(), ring.map(MarkWriter::prepareMarks).orElse(completedFuture(null)));
+    return marks.prepareMarks();
   }
 
   /**
@@ -110,22 +101,10 @@ final class HostedLog {
         .add(new RetainedBatch(index, scope.readNanos(), batch));
     retainedBytes += batch.getSerializedSize();
     marks.startMarking(index);
-    CompletableFuture<Boolean> paired =
-        writer
-            .awaitConfirmation(index)
-            .thenCompose(confirmed ->
-                confirmed
-                    ? marks.awaitMark(index).thenApply(_ -> !erased)
-                    : completedFuture(false));
-    if (ring.isEmpty()) {
-      return paired;
-    }
-    markPacer.addDemand(batch.getRecordsCount(), scope.readNanos());
-    ring.get().startMarking(index);
-    return ring.get()
-        .awaitCover(index)
-        .thenCombine(marks.awaitCover(index), (_, _) -> !writer.isStopped())
-        .applyToEither(paired, Function.identity());
+    return writer
+        .awaitConfirmation(index)
+        .thenCompose(confirmed ->
+            confirmed ? marks.awaitMark(index).thenApply(_ -> !erased) : completedFuture(false));
   }
 
   /** See {@link SealChecker#confirmBarrier}. */
@@ -191,10 +170,8 @@ final class HostedLog {
     erased = writer.isStopped() && retainedBatches.isEmpty();
     if (erased) {
       marks.eraseMarks();
-      ring.ifPresent(MarkWriter::eraseMarks);
     } else {
       marks.scrubMarks();
-      ring.ifPresent(MarkWriter::scrubMarks);
     }
     long newFloor = erased ? writer.getLatestSlot() : writer.raiseFloor(releasedIndex);
     long endSlot = erased ? newFloor + 1 : newFloor;

@@ -21,7 +21,6 @@ import io.cellfleet.core.storage.bucket.DeletionQueue;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
 import io.cellfleet.core.storage.lease.LeaseStore;
-import io.cellfleet.core.storage.segment.MarkLane;
 import io.cellfleet.core.storage.segment.WrittenLogs;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +30,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,9 +57,6 @@ public final class LogHost {
   private static final int SHARED_LOG_MARK_COUNT = 48;
 
   private static final int BARRIER_READS_PER_SEGMENT = 2;
-
-  private static final int RING_MARKS_PER_SEGMENT = 12;
-  private static final Duration MAX_RING_SEGMENT_INTERVAL = Duration.ofMillis(50);
 
   /** While the store throttles reads, barriers leave almost all of them to loads and recoveries. */
   private static final Duration THROTTLED_BARRIER_INTERVAL = Duration.ofMillis(25);
@@ -268,35 +263,15 @@ public final class LogHost {
                     : THROTTLED_BARRIER_INTERVAL,
             () -> !shared || bucket.isReadThrottled(),
             RequestPacer.BARRIER_PRICE);
-    boolean hasRing = MarkLane.hasRing(descriptor);
-    var segmentPacer =
-        hasRing
-            ? new RequestPacer(
-                () ->
-                    bucket.isThrottled()
-                        ? MAX_RING_SEGMENT_INTERVAL
-                        : Comparators.min(
-                            MAX_RING_SEGMENT_INTERVAL,
-                            minInterval.get().multipliedBy(RING_MARKS_PER_SEGMENT)),
-                () -> true,
-                /* price= */ 0)
-            : commitPacer;
-    var writer = new LogWriter(scope, bucket, counters, descriptor, segmentPacer, sealHandler);
-    var sealChecker = new SealChecker(scope, bucket, counters, writer, barrierPacer);
-    Function<MarkLane, MarkWriter> createMarks =
-        lane ->
-            new MarkWriter(
-                scope, bucket, lease, deletions, writer, commitPacer, lane, sealChecker, markCount);
+    var writer = new LogWriter(scope, bucket, counters, descriptor, commitPacer, sealHandler);
     logs.add(
         new HostedLog(
             scope,
             lease,
             deletions,
             writer,
-            createMarks.apply(MarkLane.MARKS),
-            Optional.of(MarkLane.RING).filter(_ -> hasRing).map(createMarks),
-            commitPacer,
-            sealChecker));
+            new MarkWriter(scope, bucket, lease, deletions, writer, commitPacer, markCount),
+            new SealChecker(scope, bucket, counters, writer, barrierPacer)));
   }
 
   private CompletableFuture<Void> releaseLaggingClients(HostedLog log) {

@@ -201,7 +201,7 @@ final class LogWriter {
   /** Stops for good: no further batch is confirmed. */
   void stop() {
     stopped = true;
-
+    unconfirmed.discardBatches();
     confirmedIndex.advanceTo(Long.MAX_VALUE);
     confirmedSlot.advanceTo(Long.MAX_VALUE);
   }

@@ -12,7 +12,7 @@ import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.DeletionQueue;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
-import io.cellfleet.core.storage.segment.MarkLane;
+import io.cellfleet.core.storage.segment.LogKeys;
 import io.cellfleet.core.storage.segment.WrittenLogs;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -41,8 +41,6 @@ final class MarkSets {
   private final LeaseKeeper lease;
   private final DeletionQueue deletions;
   private final LogDescriptor log;
-  private final MarkLane lane;
-  private final SealChecker sealChecker;
   private final int setSize;
   private final Runnable setHandler;
 
@@ -64,12 +62,8 @@ final class MarkSets {
       LeaseKeeper lease,
       DeletionQueue deletions,
       LogDescriptor log,
-      MarkLane lane,
-      SealChecker sealChecker,
       int setSize,
       Runnable setHandler) {
-    this.lane = lane;
-    this.sealChecker = sealChecker;
     this.scope = scope;
     this.bucket = bucket;
     this.lease = lease;
@@ -154,19 +148,13 @@ final class MarkSets {
       long setIndex = endIndex;
       latestCreation =
           Futures.mapAll(
-                  lane.listKeys(log, setIndex, setIndex + setSize),
+                  LogKeys.listMarkKeys(log, setIndex, setIndex + setSize),
                   key -> createMark(key, setIndex))
               .thenCompose(marks ->
                   lease
                       .updateLeaseNow(draft ->
-                          lane.setEndIndex(WrittenLogs.getBuilder(draft, log), setIndex + setSize))
-                      // A sealer freezes only the sets that the lease listed when its seals were
-                      // complete.
-                      .thenCompose(_ ->
-                          lane == MarkLane.RING
-                              ? sealChecker.confirmBarrier()
-                              : completedFuture(true))
-                      .thenAccept(unsealed -> adoptSet(unsealed ? marks : List.of())));
+                          WrittenLogs.getBuilder(draft, log).setEndMark(setIndex + setSize))
+                      .thenRun(() -> adoptSet(marks)));
     }
     return latestCreation;
   }
@@ -195,11 +183,11 @@ final class MarkSets {
 
   private void dropMarksBelow(long index) {
     if (firstIndex < index) {
-      List<String> keys = lane.listKeys(log, firstIndex, index);
+      List<String> keys = LogKeys.listMarkKeys(log, firstIndex, index);
       firstIndex = index;
       scope.spawn(
           lease
-              .updateLease(draft -> lane.setFirstIndex(WrittenLogs.getBuilder(draft, log), index))
+              .updateLease(draft -> WrittenLogs.getBuilder(draft, log).setFirstMark(index))
               .thenCompose(_ -> deletions.eraseSegments(keys)));
     }
   }

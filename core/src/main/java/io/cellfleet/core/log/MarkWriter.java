@@ -15,7 +15,6 @@ import io.cellfleet.core.storage.bucket.DeletionQueue;
 import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
-import io.cellfleet.core.storage.segment.MarkLane;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -79,8 +78,6 @@ final class MarkWriter {
       DeletionQueue deletions,
       LogWriter writer,
       RequestPacer pacer,
-      MarkLane lane,
-      SealChecker sealChecker,
       int setSize) {
     this.scope = scope;
     this.bucket = bucket;
@@ -100,8 +97,6 @@ final class MarkWriter {
             lease,
             deletions,
             writer.getDescriptor(),
-            lane,
-            sealChecker,
             setSize,
             writeTask::requestRun);
   }
@@ -127,11 +122,6 @@ final class MarkWriter {
   CompletableFuture<Void> awaitMark(long index) {
     requiredSlot = writer.getHighestConfirmedSlot();
     writeTask.requestRun();
-    return markedIndex.awaitValue(index);
-  }
-
-  /** Like {@link #awaitMark}, for a batch that no segment may hold yet. */
-  CompletableFuture<Void> awaitCover(long index) {
     return markedIndex.awaitValue(index);
   }
 
@@ -243,7 +233,6 @@ final class MarkWriter {
     }
     if (result instanceof StoreResult.Stored) {
       long nowNanos = scope.readNanos();
-      pacer.recordLatency(nowNanos - attempt.startNanos());
       pacer.recordUpload(
           attempt.request().body().size(), nowNanos - attempt.startNanos(), nowNanos);
     }
@@ -279,7 +268,9 @@ final class MarkWriter {
     // Otherwise a mark of an earlier set may be the only one that covers a batch or names a slot.
     if (sets.isInCurrentSet(mark)
         && header.getSlot() >= markedSlot
-        && header.getLastBatchIndex() >= markedIndex.getValue()) {
+        && (writer.isStopped()
+            ? header.getLastBatchIndex() >= writer.getConfirmedIndex()
+            : header.getLastBatchIndex() >= markedIndex.getValue())) {
       sets.dropEarlierSets();
     }
     markedSlot = Math.max(markedSlot, header.getSlot());

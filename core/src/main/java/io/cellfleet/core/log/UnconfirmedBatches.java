@@ -148,4 +148,12 @@ final class UnconfirmedBatches {
       savedBytes -= Math.max(0, chunk.batchBytes - chunk.encoded.size());
     }
   }
+
+  /** Removes all batches without confirming them. */
+  void discardBatches() {
+    newBatches.clear();
+    chunks.clear();
+    byteCount = 0;
+    savedBytes = 0;
+  }
 }

@@ -87,8 +87,7 @@ final class WriterElection {
                 - (nodeCount - FULL_BUDGET_NODE_COUNT) / NODES_PER_FULL_RATE_LOG,
             MIN_FULL_RATE_LOG_COUNT,
             MAX_FULL_RATE_LOG_COUNT);
-    // A pair of marks and its share of a segment need 2.4 writes, and a segment with its mark 3.
-    return Math.max(1, 0.8 * logCount / fullRateLogCount);
+    return Math.max(1, logCount / fullRateLogCount);
   }
 
   /**

@@ -16,10 +16,8 @@ import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.DeletionQueue;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
 import io.cellfleet.core.storage.lease.LeaseStore;
-import io.cellfleet.core.storage.segment.MarkLane;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class HostedLogTest {
@@ -41,26 +39,14 @@ class HostedLogTest {
     var pacer =
         new RequestPacer(() -> Duration.ofMillis(2), () -> false, RequestPacer.COMMIT_PRICE);
     var writer = new LogWriter(scope, bucket, new Counters(), descriptor, pacer, () -> {});
-    var sealChecker = new SealChecker(scope, bucket, new Counters(), writer, pacer);
     var log =
         new HostedLog(
             scope,
             lease,
             deletions,
             writer,
-            new MarkWriter(
-                scope,
-                bucket,
-                lease,
-                deletions,
-                writer,
-                pacer,
-                MarkLane.MARKS,
-                sealChecker,
-                /* setSize= */ 8),
-            Optional.empty(),
-            pacer,
-            sealChecker);
+            new MarkWriter(scope, bucket, lease, deletions, writer, pacer, /* setSize= */ 8),
+            new SealChecker(scope, bucket, new Counters(), writer, pacer));
     scope.repeat(Duration.ofMillis(500), log::truncateLog);
     environment.store.handler =
         request ->

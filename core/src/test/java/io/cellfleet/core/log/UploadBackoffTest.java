@@ -21,14 +21,12 @@ import io.cellfleet.core.storage.bucket.DeletionQueue;
 import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
 import io.cellfleet.core.storage.lease.LeaseStore;
-import io.cellfleet.core.storage.segment.MarkLane;
 import io.cellfleet.core.testing.InMemoryStore;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,18 +108,7 @@ class UploadBackoffTest {
             lease,
             deletions,
             writer,
-            new MarkWriter(
-                scope,
-                bucket,
-                lease,
-                deletions,
-                writer,
-                pacer,
-                MarkLane.MARKS,
-                new SealChecker(scope, bucket, new Counters(), writer, pacer),
-                /* setSize= */ 48),
-            Optional.empty(),
-            pacer,
+            new MarkWriter(scope, bucket, lease, deletions, writer, pacer, /* setSize= */ 48),
             new SealChecker(scope, bucket, new Counters(), writer, pacer));
     environment.loop.awaitResult(log.prepareMarks());
     scope.repeat(Duration.ofMillis(1), () -> appendBatch(log));

@@ -106,12 +106,7 @@ public final class LogSealer {
     List<CompletableFuture<Boolean>> seals =
         startSeals(listed.lastSlot() + maxLateCount, log.getWindow());
     CompletableFuture<LogMark> mark =
-        reader.readFinalMark(
-            MarkLane.hasRing(log)
-                ? Futures.mapAll(lateSeals, Function.identity())
-                    .thenCompose(_ -> Futures.mapAll(seals, Function.identity()))
-                    .thenCompose(_ -> marks.freezeRing())
-                : CompletableFuture.anyOf(seals.toArray(CompletableFuture[]::new)));
+        reader.readFinalMark(CompletableFuture.anyOf(seals.toArray(CompletableFuture[]::new)));
     // This fails if the listed slot holds a seal. The general procedure tells that from damage.
     CompletableFuture<Boolean> listedRead =
         CorruptObjectException.recoverWith(
@@ -208,12 +203,7 @@ public final class LogSealer {
                         keys.stream()
                             .filter(key -> LogKeys.parseSlot(key) <= extent.lastSlot())
                             .toList())))
-        .thenCompose(_ ->
-            Futures.flatMapAll(
-                List.of(MarkLane.values()),
-                lane ->
-                    bucket.listKeys(
-                        lane.convertKey(LogKeys.getMarkPrefix(log)), "", Priority.SWEEP)))
+        .thenCompose(_ -> bucket.listKeys(LogKeys.getMarkPrefix(log), "", Priority.SWEEP))
         .thenCompose(bucket::deleteKeys);
   }
 
@@ -247,14 +237,6 @@ public final class LogSealer {
   }
 
   private CompletableFuture<Extent> sealLog() {
-    return sealSegments()
-        .thenCompose(extent ->
-            MarkLane.hasRing(log)
-                ? marks.freezeRing().thenApply(_ -> extent)
-                : completedFuture(extent));
-  }
-
-  private CompletableFuture<Extent> sealSegments() {
     return CorruptObjectException.recoverWith(
         sealAboveFloor(),
         corruption ->
@@ -352,15 +334,13 @@ public final class LogSealer {
           // window.
           long floorSlot = lastSlot + (written.getClosed() ? log.getWindow() : 0);
           if (written.getFloorSlot() >= floorSlot
-              && written.getFirstMark() == written.getEndMark()
-              && written.getFirstRingMark() == written.getEndRingMark()) {
+              && written.getFirstMark() == written.getEndMark()) {
             return completedFuture(null);
           }
           Lease.Builder raised = lease.value().toBuilder();
           WrittenLogs.getBuilder(raised, log)
               .setFloorSlot(Math.max(floorSlot, written.getFloorSlot()))
-              .setFirstMark(written.getEndMark())
-              .setFirstRingMark(written.getEndRingMark());
+              .setFirstMark(written.getEndMark());
           return leases
               .writeLease(raised, lease.etag(), priority)
               .thenCompose(_ -> publishFloor(lastSlot));

@@ -8,12 +8,10 @@ import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogMark;
 import io.cellfleet.core.proto.WrittenLog;
 import io.cellfleet.core.storage.bucket.Bucket;
-import io.cellfleet.core.storage.bucket.CasResult;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.lease.LeaseStore;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -41,38 +39,6 @@ final class MarkReader {
         .thenCompose(written -> start.thenCompose(_ -> readMarks(written)))
         .thenApply(
             marks -> marks.stream().reduce(LogMark.getDefaultInstance(), MarkReader::mergeMarks));
-  }
-
-  /**
-   * Changes the ETag of each mark of the ring, so that its writer can store no further one. The
-   * segments must be sealed, which keeps the writer from using a set that it lists later.
-   */
-  CompletableFuture<Void> freezeRing() {
-    return findWrittenLog()
-        .thenCompose(written ->
-            CorruptObjectException.recoverWith(
-                Futures.runAll(
-                    MarkLane.RING.listKeys(written),
-                    key ->
-                        bucket
-                            .read(key, LogMark.parser(), priority)
-                            .thenCompose(mark -> freezeMark(key, mark))),
-                corruption ->
-                    findWrittenLog()
-                        .thenCompose(current ->
-                            listKeys(current).equals(listKeys(written))
-                                ? failedFuture(corruption)
-                                : freezeRing())));
-  }
-
-  private CompletableFuture<Void> freezeMark(String key, Versioned<LogMark> mark) {
-    LogMark frozen = mark.value().toBuilder().setWriteId(mark.value().getWriteId() + 1).build();
-    return bucket
-        .compareAndSet(key, mark.etag(), frozen, LogMark.parser(), priority)
-        .thenCompose(result ->
-            result instanceof CasResult.Applied<LogMark>
-                ? completedFuture(null)
-                : freezeMark(key, result.current()));
   }
 
   CompletableFuture<List<LogMark>> readMarks() {
@@ -117,15 +83,14 @@ final class MarkReader {
         corruption ->
             findWrittenLog()
                 .thenCompose(current ->
-                    listKeys(current).equals(listKeys(written))
+                    current.getFirstMark() == written.getFirstMark()
+                            && current.getEndMark() == written.getEndMark()
                         ? failedFuture(corruption)
                         : readMarks(current)));
   }
 
   private List<String> listKeys(WrittenLog written) {
-    return Arrays.stream(MarkLane.values())
-        .flatMap(lane -> lane.listKeys(written).stream())
-        .toList();
+    return LogKeys.listMarkKeys(log, written.getFirstMark(), written.getEndMark());
   }
 
   private CompletableFuture<LogMark> readMark(String key) {
