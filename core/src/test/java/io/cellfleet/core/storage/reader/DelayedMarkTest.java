@@ -16,6 +16,7 @@ import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,11 +36,15 @@ class DelayedMarkTest {
 
   @BeforeEach
   void writeFirstVersion() {
-    survivor = fleet.startNode("survivor");
-    fleet.runSeconds(30);
-    writer = fleet.startNode("writer");
-    fleet.runSeconds(60);
-    id = fleet.findCellOwnedBy("writer", writer);
+    List<TestNode> nodes = List.of(fleet.startNode("node0"), fleet.startNode("node1"));
+    fleet.runSeconds(90);
+    // The election depends on the random incarnations.
+    long segmentCount = nodes.getFirst().getCounter("segments_started");
+    nodes.getFirst().sendRequest(buildCommand("probe"));
+    int writerIndex = nodes.getFirst().getCounter("segments_started") > segmentCount ? 0 : 1;
+    writer = nodes.get(writerIndex);
+    survivor = nodes.get(1 - writerIndex);
+    id = fleet.findCellOwnedBy("node" + writerIndex, writer);
     writer.sendRequest(buildCommand(id));
     fleet.runSeconds(1);
   }
@@ -58,11 +63,12 @@ class DelayedMarkTest {
 
   @Test
   void failsIfRecoveryDoesNotFinish() {
+    String incarnation = writer.getIncarnation();
     crashAndPauseRecoveryAt(this::isPublication);
     survivor.kill();
 
     assertThatThrownBy(() -> environment.loop.awaitResult(readVersion()))
-        .hasStackTraceContaining("The recovery of node writer")
+        .hasStackTraceContaining("(incarnation " + incarnation + ") has begun")
         .hasStackTraceContaining("Start a node");
   }
 
