@@ -21,7 +21,7 @@ Latencies are p50 / p99 / p99.9 in ms, from a Monte Carlo model of the store alo
 | **A segment and a mark at once** | 667; 1,000 | 50 / 79 / 89 | Chosen, at 741 PUTs |
 | The same, twice as dense | 1,333; 2,000 | About 41 / 63 / 71 | Twice the price. `--commit-interval` offers it |
 | A ring of overwritten keys, in which any two copies commit | 687; 707 | 45 / 68 / 76 | Putting back several keys under one prefix loses writes, which is harmless today |
-| A ring with one copy in each of two prefixes | 687; 707 | 50 / 79 / 89 | Not built yet. It saves the deletes, and no latency |
+| A ring with one copy in each of two prefixes | 687; 707 | 50 / 79 / 89 | [Built, compared and removed](ring.md) |
 
 ## Details that the first sketch lacked
 
@@ -32,7 +32,7 @@ Latencies are p50 / p99 / p99.9 in ms, from a Monte Carlo model of the store alo
 - **A trailing mark** names the slot 50 ms after the last record. Without it, a quiet log's newest segments could be deleted unnoticed for half a minute.
   The recovery would restore their batches but seal too low, and a paused writer could then pass the seals. With it, that window is as short as before.
 - **Marks now hold cells' bytes,** so one that has held batches for 30 s is overwritten, and a stopped log deletes its marks.
-- **A lone write gets three segments and three marks,** 11 ms apart, if recent latencies predict a gain of 10%. One of each has a calculated p50 of 112 ms,
+- **A lone write gets three segments and three marks,** if recent latencies predict a gain of 10%. One of each has a calculated p50 of 112 ms,
   and three of each a simulated 78 ms. Four writes a second then cost $15 a day in all.
 - **The pacer priced milliseconds,** so on a store of 4-10 ms it chose its longest interval. It now prices the logarithm of the latency.
 - A timer run that starts no request no longer uses up the interval, which had delayed a quiet log's next write by up to 11 ms.
@@ -57,9 +57,10 @@ standby log. In fact the S3 client verifies a body without a frame header by a l
 So this change alone halves the median, and leaves the deploy's tail to [the handoff](logged-handoff.md). [Performance](../docs/performance.md) has the
 alternating runs at ceed451f. Three figures there miss their targets:
 
-- An idle write's p50 is 79-87 ms against 85, from about 150 writes per run. Shorter gaps between its three PUTs would lower it at no cost; they are 11 ms because
-  the pacer uses one interval for both purposes.
-- On the fast store a write takes 13 ms against 11. The pacer chose about 4.6 ms between segments there. I did not try a lower price.
+- An idle write's p50 is 79-87 ms against 85, from about 150 writes per run. Its three PUTs were 11 ms apart, because the pacer used one interval for both
+  purposes. They are now 2.7 ms apart while the load is low, which costs nothing. That has not been measured again.
+- On the fast store a write takes 13 ms against 11. The pacer chose about 4.6 ms between segments there. The price now falls with a store's latency below 25 ms, so it
+  chooses 2.7. One run on busy cores then had 12.5 ms, of which the store's stage was 9.9. The rest of the gap is that minimum interval, and 2.6 ms of hops.
 - After a kill, the slowest write took 1.7-1.9 s, against 1.0-1.7 s before. [That was the writer's log](writer-takeover.md).
 
 ## A link that is too slow

@@ -16,7 +16,9 @@ cause.** It was not: they are read beside other steps. The logs of four kills sh
 | Read about 120 segments, each counted as 1 MiB against a limit of 32 | 4 | Beside the seals, since a segment states their largest size |
 | Write the result, and publish it | 2 | 2 |
 
-With that, the same interval took 0.58 and 0.99 s in two kills of a writer on a saturated machine; the second recovered 16 MB of a preload.
+With that, the same interval took 0.58 and 0.99 s in two kills of a writer on a saturated machine; the second recovered 16 MB of a preload. With
+prepared claims too, the slowest write took 883, 1,165 and 2,033 ms in three runs of `tenth` on 32 cores at c6875836, against 1,310, 1,463 and 1,971 at 60a4fa4.
+**So the target of 600 ms is still missed, and the slowest run is no better.** I did not trace that run.
 
 ## Not built
 
