@@ -41,3 +41,8 @@ ownership records and a version mark. `CellFileTest` damages a file with a paged
 - A key file, for which the runbook has another procedure.
 - Writing a running owner's resident cells, which would often avoid the loss of a layer altogether.
 - The simulator does not run the command.
+
+## Independent check
+
+A model that had not written the command read it against claims, logged handoffs and prepared claims, and ran nothing. A rewrite fences the owner and the successor, and skips both their generations. It found no lost write or
+second owner, apart from [one order that depends on a clock](prepared-claims.md#independent-check).

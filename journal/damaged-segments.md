@@ -20,7 +20,7 @@ about 15 consecutive segments and as many marks. The recovery could not use them
 Each mark therefore names the latest slot that had started, with its last index. The lease and each segment have the index at the floor.
 
 **Wrong guess.** At first only the lease had it. The cover omits released slots at once, but the lease follows at its next renewal, so the repair required batches that it never
-read. On real processes, 3 of 10 deletions of one segment then ended in `data_corrupt`. The tests had delayed every roll-up, so their floor never moved.
+read. `PausedWriterRepairTest` reproduces that. The earlier tests had delayed every roll-up, so their floor never moved.
 
 ## What it survives
 
@@ -41,3 +41,21 @@ A damaged last segment also used to stop the cleanup of its log, and with it the
 below it are sealed too.
 
 It costs about 12 bytes per segment and per mark, and no request.
+
+## Independent check
+
+A model that had not written the code found the wrong guess above, and [two defects in the sealing](bugs/damage/repair-beside-paused-writer.md). It added `spec/log_repair.pml`, and a simulator fault that damages
+one segment or a run of them in a busy log. `LogMarkTest`'s changed case is as strict as before: it requires the exact version, and a new case requires the report.
+
+[On real processes](logged-handoff.md#on-real-processes), it killed the log's writer and another node, and deleted the newest segment of the cover.
+
+| | Repaired | `data_corrupt` | No recovery needed it |
+| --- | --- | --- | --- |
+| Before segments had the floor | 7 | 2 | 1 |
+| Afterwards, on two saturated cores | 7 | 2 | 1 |
+| Afterwards, deleting only a segment whose batches the proxy had seen in other objects | 16 | 0 | 0 |
+
+The buckets were not kept, so the causes of those four failures are unconfirmed. The floor could explain the first row, and a batch without a second copy either row. The last row's condition excluded no segment, so it does not confirm that.
+
+- Newest segments that are deleted together with a put-back of the marks leave no trace, as in 60a4fa4. A further damage that the repair handles no longer exposes that by chance.
+- While a shared log cannot be repaired, each recovery of its writer takes the highest seal for its end, and adds 80 more. In virtual time, 310 objects became 2,600 within six minutes. That is not fixed.

@@ -124,6 +124,8 @@ A model that had not written the code read it against the manual, and forced the
 | A cut at each second with calls, deferred replies and tasks, and restores of such cuts: the new mode `checkout_history`, 70 seeds | Held. It detects a request and a response that carry no epoch. Seed 16 then failed outside the history: a lone node dated a task's retry by a `Date` that was 22 hours ahead |
 | The sink through 15 SIGKILLs, three pauses and a node's kill | Held: 1,387 writes, rows and changes |
 | A node of 60a4fa4 in the fleet, then finalization | Held. History is refused until then, the first snapshot has that node's writes, and it cannot join afterwards |
+| Pages of 100-600 bytes, 120 consumers in 40 seeds, by another model | Held. With pauses, 47 were behind after 4 minutes; without further pauses, each then had every change. Without any, all had them within 110 s |
+| The ranks across handoffs, claims, splits and a shard's return | Only read, and no violation of the order found |
 | A slow PUT of a chunk | [Broke the time of a cut](bugs/history/late-epoch.md) |
 | A joining node with a wrong `Date` | [Broke it for the whole fleet](bugs/history/epoch-ahead.md) |
 | Deleted settings, and a backlog of expired chunks | [Broke erasure](bugs/history/late-erasure.md) |

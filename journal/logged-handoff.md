@@ -55,3 +55,22 @@ Both nodes took commands and queries for one cell of that shard, and `BucketRead
 report of damage. No query, and none of 4,000 reads of the bucket, missed an earlier write. These runs had no tasks, subscriptions, history or paged cells.
 
 The first attempts counted the delay from the drain's start, and only 4 of 31 offsets, then none of 20, met a prepared record. They passed too, and proved little.
+
+### On real processes
+
+Another model then recorded clients' requests to 4 or 5 nodes of a finalized fleet, behind a proxy that parsed every segment and mark. It counted a write as durable only once
+both covered it, and checked each response against the cell's final order, real time, idempotency and ownership. A fault waited for one of 15 protocol steps, held, dropped or delayed that step's
+requests, and killed, paused or disconnected a participant. The steps were segments, marks, barrier GETs, and those of a handoff, a recovery and a prepared claim.
+
+| Commit | Faults | Requests | Acknowledged writes | Result |
+| --- | --- | --- | --- | --- |
+| ca2df5bf, two runs | 31 at steps | 31,841 | 9,925 | No violation |
+| 3908be45 | 6 at steps, and 37 others, with wrong clocks, deploys and overload | 76,713 | 26,856 | No violation |
+| 3908be45, two runs | 19 at steps, and 16 deleted segments | 75,709 | 19,144 | No violation |
+| ca2df5bf, two runs; 3908be45, one | At steps, and 20 deleted segments | | | [`data_corrupt`](damaged-segments.md#independent-check) after 4 deletions, so their cells could not be checked |
+| A build that acknowledges before the mark, and serves before a transfer's commit | 5 at steps | 6,766 | 1,903 | 507 early acknowledgements and 5 early answers were reported |
+
+The five runs without a violation had 587 committed transfers. Each had its preparation, and the later record named its successor. No target answered before that commit, and no source answered a request
+that began after it.
+
+In one of the runs with `data_corrupt`, a fenced node whose monotonic clock had stopped during a pause answered one `/readyz` with 200, 2.2 s after its fence. The cause was not isolated.

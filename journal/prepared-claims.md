@@ -66,3 +66,13 @@ If the owner's recovered lease is put back before the claim is stored, a second 
 ## Not done
 
 The result could stay in the lease, which would save one more request. A hot cell's key filters still take [3.3 s](full-caches.md#a-hot-shards-key-filters), which is their size over the link.
+
+## Independent check
+
+A model that had not written the code read it, and found that [a slow successor lost writes](bugs/ownership/prepared-claim-after-retirement.md). After that fix, it delayed each of six kinds of the
+successor's requests or their responses by 3 or 14 s in virtual time, and also killed or drained that node. In those 72 runs with 22,000 writes, no version was lost or given twice, and no query or read of the bucket was stale.
+
+The five [runs on real processes](logged-handoff.md#on-real-processes) without a violation had 1,042 prepared claims, and did not find that defect. The check first counted a claim as decided once its owner was recovered, and so reported 15
+records in another run. Each followed a further write in the old generation, as a cancellation is. That is legal until the successor serves, so the check now permits it if the successor writes it.
+
+By reading only, one order still depends on the 3 s: if `accept-loss` clears a recovered lease, a successor that has kept its preparation for all that time would serve from no records.

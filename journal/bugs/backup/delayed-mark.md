@@ -16,3 +16,6 @@ that ran before the recovery was published showed version 2 of the cell. The fle
 **Fix.** A reader that finds no seal after it has read the marks knows that every recovery will see at least those. Otherwise, and in a closed log, a batch that only a
 mark holds is *provisional*. If it would lengthen an owner's records, the reader waits until that owner is recovered or has committed it elsewhere. After 30 s it fails, and
 asks for a node to be started. `DelayedMarkTest` has both orders and the timeout. Its third case fails if the recovery does not wait for a seal.
+
+**Independent check.** `spec/delayed_mark.pml` models both orders. The simulator's reader omits provisional records instead of waiting, so it finds fewer records than before, and its checks for lost writes
+are as strict. It does not exercise the wait.
