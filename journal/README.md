@@ -14,6 +14,7 @@ failures follow, as they were written at the time; a note at the top says what a
 - [Two suspicions about backups and restores](leads-backup-restore.md)
 - [A commit in one round trip](paired-commits.md)
 - [A writer that is short of CPU](writer-load.md)
+- [A ring of overwritten keys instead of segments](ring.md)
 - [Fewer bytes per commit](log-bytes.md)
 - [Surviving a damaged segment](damaged-segments.md)
 - [A handoff in one commit](logged-handoff.md)

@@ -58,4 +58,4 @@ one segment or a run of them in a busy log. `LogMarkTest`'s changed case is as s
 The buckets were not kept, so the causes of those four failures are unconfirmed. The floor could explain the first row, and a batch without a second copy either row. The last row's condition excluded no segment, so it does not confirm that.
 
 - Newest segments that are deleted together with a put-back of the marks leave no trace, as in 60a4fa4. A further damage that the repair handles no longer exposes that by chance.
-- While a shared log cannot be repaired, each recovery of its writer takes the highest seal for its end, and adds 80 more. In virtual time, 310 objects became 2,600 within six minutes. That is not fixed.
+- While a shared log could not be repaired, each recovery of its writer took the highest seal for its end, and added 80 more. In virtual time, 310 objects became 2,600 within six minutes. A lease that is already fenced now gets the general procedure, which adds none.

@@ -99,6 +99,6 @@ A second engineer read the marks' writer and reader and the GET barrier, and tes
 lost and no read was stale in the [runs that also tested the handoff](logged-handoff.md#independent-check). In 40 of them, both nodes crashed under load and
 the newest 3-13 objects of each log were deleted: 21 recovered every acknowledged write, and 19 reported the damage.
 
-It found one defect, which is fixed: [a reader of the bucket could see a write that the fleet then discarded](bugs/backup/delayed-mark.md).
+A later check recorded requests [on real processes](logged-handoff.md#on-real-processes). The first found one defect, which is fixed: [a reader of the bucket could see a write that the fleet then discarded](bugs/backup/delayed-mark.md).
 
 `LogMarkTest` had come to allow 96 marks where 56 exist, and now allows 56. Its cases that accept either a recovery or a report have a strict case for each.
