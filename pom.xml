@@ -5,7 +5,7 @@
 
   <groupId>io.cellfleet</groupId>
   <artifactId>cellfleet-parent</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A runtime for small stateful programs whose only durable state is an S3 bucket.</description>
 

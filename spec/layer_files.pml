@@ -161,7 +161,7 @@ init {
   atomic {
     exists[FIRST] = true;
     hasDeletedBytes[FIRST] = true;
-    /* Release 60a4fa4 puts the shard's start hash into every key. */
+    /* Release 0.3.0 puts the shard's start hash into every key. */
     if
     :: startsInLowerHalf[FIRST] = true
     :: skip

@@ -9,7 +9,7 @@
  */
 mtype:variant = {
   AS_BUILT,
-  IGNORE_EXTENSION,       /* The observer uses the plain TTL, as release 60a4fa4 would. */
+  IGNORE_EXTENSION,       /* The observer uses the plain TTL, as release 0.3.0 would. */
   USE_FIRST_EXTENSION,    /* It uses the extension of the first version that it has read. */
   RENEW_BY_NEXT_EXTENSION, /* The holder postpones a renewal by the extension that it will declare. */
   LIVE_BY_NEXT_EXTENSION  /* It adds that extension to the TTL of the published version. */

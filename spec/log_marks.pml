@@ -11,7 +11,7 @@ mtype:variant = {
   ACKNOWLEDGE_BEFORE_MARK,    /* A batch is acknowledged once its segment is stored. */
   ACKNOWLEDGE_BEFORE_SEGMENT, /* A batch is acknowledged once a mark holds it. */
   MARK_UNCONFIRMED_SLOT,      /* A mark names a slot that has only started. */
-  IGNORE_MARKED_BATCHES,      /* The recovery reads only the slots of marks, as 60a4fa4 does. */
+  IGNORE_MARKED_BATCHES,      /* The recovery reads only the slots of marks, as 0.3.0 does. */
   UNCOVER_BATCH,              /* A mark may hold fewer batches than an earlier one. */
   USE_UNLISTED_SET,           /* A new set is used before the lease lists it. */
   DROP_SET_BEFORE_COVERING,   /* The first mark of the new set, whatever it covers, drops the earlier set. */

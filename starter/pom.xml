@@ -10,7 +10,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <cellfleet.version>0.1.0-SNAPSHOT</cellfleet.version>
+    <cellfleet.version>0.4.0</cellfleet.version>
     <!-- The Maven repository of the release archive. Change this if you move the project. -->
     <cellfleet.repository>${project.basedir}/../maven-repository</cellfleet.repository>
   </properties>

@@ -418,7 +418,7 @@ class RolloutCommandTest extends StubFleetFixture {
     assertThat(nodes.keySet()).hasSize(5);
   }
 
-  /** The earlier run was on another machine, and its --admin node ran 60a4fa4. */
+  /** The earlier run was on another machine, and its --admin node ran 0.3.0. */
   @Test
   void surgeResumedWithoutRecordSkipsListedNodeThatItHasReplaced() {
     startNode("web-1-v2", "v2");

@@ -42,7 +42,7 @@ abstract class StubFleetFixture {
   volatile Runnable viewListener = () -> {};
   @AutoClose StubServer server;
 
-  /** False for nodes of 60a4fa4, which have no route for the record. */
+  /** False for nodes of 0.3.0, which have no route for the record. */
   volatile boolean storesRecord = true;
 
   /** Runs before each request for the record, with the request's method. */

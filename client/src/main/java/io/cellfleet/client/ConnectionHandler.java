@@ -89,7 +89,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpRespon
             headers.get("Cell-Owner", ""),
             headers.contains("Cell-Handoff", "true", true),
             headers.contains("Idempotent-Replayed", "true", true),
-            // A node of 60a4fa4 records only rejections, and sends only the second header.
+            // A node of 0.3.0 records only rejections, and sends only the second header.
             headers.contains("Cell-Outcome-Recorded", "true", true)
                 || (status == 409 && headers.contains("Cell-Rejection-Recorded", "true", true)),
             headers.contains(ResultMembers.NULLS_HEADER, ResultMembers.EXPLICIT_NULLS, true),

@@ -24,7 +24,7 @@ import tools.jackson.databind.JsonNode;
  *     previous one
  * @param hasLiveLease false if the node has lost the store, so that its id and date may be outdated
  * @param leaseVersion a version of a lease that the bucket has had, or empty
- * @param isFinalized whether no node of 60a4fa4, which ignores preconditions, can be in the fleet
+ * @param isFinalized whether no node of 0.3.0, which ignores preconditions, can be in the fleet
  * @param dateSeconds a store date that had passed, or 0
  * @param shards by their lowest cell hash
  */

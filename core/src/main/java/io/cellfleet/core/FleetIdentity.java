@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
  * exchange. An id starts with its creation date, so a later node does not change a running fleet's.
  *
  * <p>The date is followed by the incarnation that created the id, and a hash of the bucket's name
- * and prefix. Ids of the second release have no hash.
+ * and prefix. Ids of release 0.2.0 have no hash.
  *
  * <p>The node's event loop owns it, across all incarnations. Any thread may call {@link #getId}.
  */

@@ -156,7 +156,7 @@ public final class Application {
    * @throws IllegalArgumentException if a {@code @Replaces} annotation is invalid
    */
   public ApplicationSchema describeSchema() {
-    // First what commit 83c3b02 finds, whose fingerprint is all that an upgraded bucket has.
+    // First what release 0.2.0 finds, whose fingerprint is all that an upgraded bucket has.
     var builder = new SchemaBuilder();
     for (CellType type : types.values()) {
       builder.addCellType(type.name(), type.cellClass(), type.states());

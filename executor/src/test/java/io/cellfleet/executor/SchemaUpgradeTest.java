@@ -14,13 +14,13 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Commit 60a4fa4 recorded no classes. Commit 83c3b02 also recorded fewer members. */
+/** Release 0.3.0 recorded no classes. Release 0.2.0 also recorded fewer members. */
 @SuppressWarnings("SameNameButDifferent") // Two versions of the same classes.
 public class SchemaUpgradeTest {
-  /** What commit 83c3b02 computes for both {@link Account} and {@link RenamedAccount}. */
+  /** What release 0.2.0 computes for both {@link Account} and {@link RenamedAccount}. */
   private static final long RELEASED_FINGERPRINT = 3061172978890296682L;
 
-  /** What commit 60a4fa4 computes for {@link Cart}. */
+  /** What release 0.3.0 computes for {@link Cart}. */
   private static final long RELEASED_CART_FINGERPRINT = 4475469974307016081L;
 
   interface Opener {
@@ -194,7 +194,7 @@ public class SchemaUpgradeTest {
         .hasMessageContaining("account.cash was removed");
   }
 
-  /** Returns what commit 60a4fa4 records for these versions. */
+  /** Returns what release 0.3.0 records for these versions. */
   private static RecordedSchema recordWithoutClasses(Class<?>... cellClasses) {
     RecordedSchema recorded = RecordedSchema.getDefaultInstance();
     for (Class<?> cellClass : cellClasses) {

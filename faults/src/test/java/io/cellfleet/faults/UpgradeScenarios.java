@@ -27,6 +27,9 @@ import org.junit.jupiter.api.Test;
 @Tag("promises")
 @Tag("upgrade")
 class UpgradeScenarios extends LedgerScenario {
+  /** The commit of {@link Releases#PREVIOUS_RELEASE}, which bin/test-faults extracts. */
+  private static final String PREVIOUS_RELEASE_COMMIT = "60a4fa4";
+
   /** The application version for which {@code launcher.sh} starts the previous release. */
   private static final String PREVIOUS = "v1";
 
@@ -206,7 +209,7 @@ class UpgradeScenarios extends LedgerScenario {
     String releaseDirectory =
         requireNonNull(
             System.getenv("RELEASE_DIRECTORY"), "RELEASE_DIRECTORY is unset; use bin/test-faults");
-    previousCheckout = Path.of(releaseDirectory, "release-" + Releases.PREVIOUS_RELEASE);
+    previousCheckout = Path.of(releaseDirectory, "release-" + PREVIOUS_RELEASE_COMMIT);
     Files.createSymbolicLink(
         directory.resolve("previous-cellfleet"), previousCheckout.resolve("bin/cellfleet"));
     List<LedgerClients> ledgers = startLedgerFleet();

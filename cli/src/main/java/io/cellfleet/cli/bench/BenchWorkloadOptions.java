@@ -81,7 +81,7 @@ final class BenchWorkloadOptions {
   @Option(
       names = "--seed-format",
       paramLabel = "VERSION",
-      description = "The storage format of the dormant cells. Release 60a4fa4 needs 1.")
+      description = "The storage format of the dormant cells. Release 0.3.0 needs 1.")
   @Nullable Integer seedFormat;
 
   @Option(

@@ -135,7 +135,7 @@ final class BucketSeeder {
       OwnershipRecord.Builder record,
       List<HashedCart> carts,
       Function<HashedCart, CellChange> buildChange) {
-    // Release 60a4fa4 writes a run as one layer.
+    // Release 0.3.0 writes a run as one layer.
     long fileBytes =
         formatVersion == 0
             ? Long.MAX_VALUE

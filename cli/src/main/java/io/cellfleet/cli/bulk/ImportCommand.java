@@ -106,7 +106,7 @@ public final class ImportCommand implements Runnable {
     }
     var client =
         RestoreClient.selectNode(options.createClients(adminUrls, RestoreClient.TIMEOUT), output);
-    // An owner of 60a4fa4 ignores preconditions.
+    // An owner of 0.3.0 ignores preconditions.
     if (!client.isFleetFinalized()) {
       throw new CommandException("import needs a fleet whose upgrade is finalized");
     }

@@ -107,7 +107,7 @@ public final class DoctorCommand implements Runnable {
           new CheckResult(
               "schema",
               Status.WARNING,
-              "none is recorded, as with the example types or the first release, so the next application version is not checked"));
+              "none is recorded, as with the example types or release 0.1.0, so the next application version is not checked"));
     }
     if (!skipHistory && !damage.containsKey(SettingsStore.KEY)) {
       new HistoryVerifier(connection).runCheck(damage).ifPresent(this::addResult);

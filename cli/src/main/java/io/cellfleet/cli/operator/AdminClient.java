@@ -74,7 +74,7 @@ public final class AdminClient {
         .treeToValue(parseResult(sendRequest("GET", "/v1/fleet"), "nodes"), FleetView.class);
   }
 
-  /** Returns the default instance for a node of 60a4fa4, whose fleet has no restore with locks. */
+  /** Returns the default instance for a node of 0.3.0, whose fleet has no restore with locks. */
   RestoreRecord getRestoreRecord() {
     HttpResponse<String> response = sendRequest("GET", RESTORE_STATUS_PATH);
     return response.statusCode() == 404
@@ -124,7 +124,7 @@ public final class AdminClient {
                 + (allowStarting ? "&allowStarting=true" : "")
                 + parameters);
     if (allowStarting && response.statusCode() == 400) {
-      // A node of 60a4fa4 does not have the parameter.
+      // A node of 0.3.0 does not have the parameter.
       return getRolloutGate(maxUnavailable, /* allowStarting= */ false, parameters);
     }
     JsonNode reasons = parseBody(response).path("reasons");

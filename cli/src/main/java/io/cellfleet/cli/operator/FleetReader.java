@@ -68,7 +68,7 @@ public final class FleetReader {
     return clients.getFirst().finalizeClusterVersion();
   }
 
-  /** Returns nothing if no node can read the object, as no node of 60a4fa4 can. */
+  /** Returns nothing if no node can read the object, as no node of 0.3.0 can. */
   public Optional<RolloutObject> findRolloutObject() {
     try {
       return Optional.of(callAnyNode(AdminClient::getRolloutObject));

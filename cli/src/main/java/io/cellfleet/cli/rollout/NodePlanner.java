@@ -164,7 +164,7 @@ final class NodePlanner {
     return new NodeProgress(nodeId, successorId, phase);
   }
 
-  /** A surge whose {@code --admin} nodes run 60a4fa4 has a record only on its own machine. */
+  /** A surge whose {@code --admin} nodes run 0.3.0 has a record only on its own machine. */
   private Optional<String> findUnrecordedSuccessor(String nodeId) {
     return isAutomaticRollback || fleet.findNode(nodeId).isPresent()
         ? Optional.empty()

@@ -26,7 +26,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Loads and saves the {@link RolloutRecord} for one process. The record is in the bucket, which an
- * {@code --admin} node writes conditionally. While none can, as in an upgrade from 60a4fa4 or while
+ * {@code --admin} node writes conditionally. While none can, as in an upgrade from 0.3.0 or while
  * the only node restarts, it is in a local file.
  *
  * <p>Invariant: the process that has stored the record for the first time most recently owns it.

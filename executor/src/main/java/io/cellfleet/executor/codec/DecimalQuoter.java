@@ -17,7 +17,7 @@ import tools.jackson.core.JsonToken;
  * which no client rounds. Immutable and thread-safe.
  *
  * <p>The cell's owner writes the requested form. The entry node converts the result of an owner of
- * 60a4fa4, and the replay of a command that first asked for the other form.
+ * 0.3.0, and the replay of a command that first asked for the other form.
  *
  * <p>Invariant: all other bytes stay. The result may come from another version of the application,
  * so a member that the type lacks, or has with another shape, is not an error.

@@ -52,7 +52,7 @@ public final class StoredMembers {
     }
     declaredPaths = declared.build();
     var replaced = ImmutableSet.<String>builder().addAll(schema.getReplacedPathsList());
-    // Releases before 60a4fa4 accepted a removal without @Replaces.
+    // Releases before 0.3.0 accepted a removal without @Replaces.
     recorded.getMembersList().stream()
         .filter(RecordedMember::getRemoved)
         .forEach(entry -> replaced.add(entry.getMember().getPath()));

@@ -119,7 +119,7 @@ public final class StoredTypes {
     }
   }
 
-  /** An alternative evolves like an enum constant, so it has that kind, which 60a4fa4 knows. */
+  /** An alternative evolves like an enum constant, so it has that kind, which 0.3.0 knows. */
   private static SchemaMember createChoice(String path, AnnotatedElement declaration) {
     return SchemaMember.newBuilder()
         .setPath(path)

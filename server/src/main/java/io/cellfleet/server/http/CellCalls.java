@@ -59,7 +59,7 @@ final class CellCalls {
         /* needsAdmission= */ true,
         request.tenantHash(),
         waitedNanos -> {
-          // An owner of 60a4fa4 ignores a precondition and a request for explicit nulls.
+          // An owner of 0.3.0 ignores a precondition and a request for explicit nulls.
           boolean isFinalized = node.isFinalized();
           if (request.request().hasPrecondition() && !isFinalized) {
             return completedFuture(new Call.Result(0, PRECONDITION_UNAVAILABLE::toResponse));
@@ -82,7 +82,7 @@ final class CellCalls {
         });
   }
 
-  /** An owner of 60a4fa4 quotes no decimal, and a replay has the form of the first attempt. */
+  /** An owner of 0.3.0 quotes no decimal, and a replay has the form of the first attempt. */
   private static CellResponse convertDecimals(
       CellRequest request, CellResponse response, @Nullable DecimalQuoter quoter) {
     CellReply reply = response.getReply();

@@ -79,7 +79,7 @@ final class CellLookupEndpoint {
       return new Problem(
               HttpResponseStatus.CONFLICT,
               "previous_release_running",
-              "The cell's owner %s runs cellfleet 60a4fa4, which cannot describe a cell. Upgrade that node, or use 'cellfleet inspect'"
+              "The cell's owner %s runs cellfleet 0.3.0, which cannot describe a cell. Upgrade that node, or use 'cellfleet inspect'"
                   .formatted(reply.getOwnerNodeId()))
           .toResponse();
     }

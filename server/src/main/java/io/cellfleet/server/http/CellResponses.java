@@ -21,7 +21,7 @@ final class CellResponses {
   private static final AsciiString IDEMPOTENT_REPLAYED = AsciiString.cached("Idempotent-Replayed");
   private static final AsciiString OUTCOME_RECORDED = AsciiString.cached("Cell-Outcome-Recorded");
 
-  /** What the Java client of 60a4fa4 reads instead of {@link #OUTCOME_RECORDED}. */
+  /** What the Java client of 0.3.0 reads instead of {@link #OUTCOME_RECORDED}. */
   private static final AsciiString REJECTION_RECORDED =
       AsciiString.cached("Cell-Rejection-Recorded");
 

@@ -19,7 +19,7 @@ final class RoutesEndpoint {
   /**
    * The JSON document.
    *
-   * @param hasOlderNodes always false. The Java client of 60a4fa4 hedges no command without it.
+   * @param hasOlderNodes always false. The Java client of 0.3.0 hedges no command without it.
    */
   private record Routes(
       String fleetId,

@@ -450,7 +450,7 @@ final class DashboardTest {
     waitForText("#lookup-status.error", "has no type \"carts\". It has: cart");
     answerLookups("3");
     lookUpCell("cart", "1");
-    waitForText("#lookup-status.error", "runs cellfleet 60a4fa4");
+    waitForText("#lookup-status.error", "runs cellfleet 0.3.0");
   }
 
   @Test

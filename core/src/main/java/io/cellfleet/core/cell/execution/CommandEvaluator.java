@@ -29,7 +29,7 @@ import java.util.OptionalLong;
  * @param horizonDateSeconds idempotency records from before this date have expired
  * @param retentionStartSeconds records from before this date are old by the store's date alone
  * @param stampSeconds the date of new idempotency records
- * @param usesFormat2 whether no owner of the shard will be 60a4fa4, which would replay a recorded
+ * @param usesFormat2 whether no owner of the shard will be 0.3.0, which would replay a recorded
  *     failure as a rejection
  */
 record CommandEvaluator(
@@ -163,7 +163,7 @@ record CommandEvaluator(
       return evaluateResult(invocation, appliedState, new ExecutionResult.Failed(violation.get()));
     }
     long dataBytes = newState.data().getEncodedBytes();
-    // 60a4fa4 would keep an outdated size when it merges changes.
+    // Release 0.3.0 would keep an outdated size when it merges changes.
     if (usesFormat2 && CellPages.exceedsPageSize(dataBytes, config.tuning().blockBytes())) {
       change = change.toBuilder().setDataBytes(dataBytes).build();
     }

@@ -82,7 +82,7 @@ final class WakeupRound {
   /** Whether the latest wakeup has left a due task that could not start. */
   private boolean blockedTask;
 
-  /** Whether one command may release all of a receiver's receipts, which 60a4fa4 cannot do. */
+  /** Whether one command may release all of a receiver's receipts, which 0.3.0 cannot do. */
   private boolean combinesReleases;
 
   /** Where the next round starts, so that alarms that keep failing do not hide later ones. */

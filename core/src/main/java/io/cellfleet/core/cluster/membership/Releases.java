@@ -8,7 +8,7 @@ public final class Releases {
   public static final int PROTOCOL_REVISION = 2;
 
   /** The only other release that may share a fleet with this one, until the finalization. */
-  public static final String PREVIOUS_RELEASE = "60a4fa4";
+  public static final String PREVIOUS_RELEASE = "0.3.0";
 
   private Releases() {}
 

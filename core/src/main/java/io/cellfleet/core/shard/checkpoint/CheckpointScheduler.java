@@ -103,7 +103,7 @@ final class CheckpointScheduler {
     this.tuning = config.tuning();
     this.bucket = bucket;
     this.shards = shards;
-    // Release 60a4fa4 compacts a whole shard in memory.
+    // Release 0.3.0 compacts a whole shard in memory.
     this.maxFormat1ShardBytes =
         Math.min(tuning.maxShardBytes(), config.getMaxUncheckpointedBytes() / 2);
     this.commitLog = commitLog;

@@ -31,7 +31,7 @@ public final class IndexExchange {
     this.peers = peers;
   }
 
-  /** Only a shard of format 2 has cell files, so release 60a4fa4 gets no such message. */
+  /** Only a shard of format 2 has cell files, so release 0.3.0 gets no such message. */
   public void sendIndexes(Shard shard, Member target) {
     List<Layer> opened =
         shard.getLayers().reversed().stream()

@@ -194,7 +194,7 @@ final class ShardSplitter {
     return written.thenCompose(_ -> addMerged.apply(new ShardContent(spanning, changes)));
   }
 
-  /** The start hash in the key of a layer from 60a4fa4 is that of its shard, not of its cells. */
+  /** The start hash in the key of a layer from 0.3.0 is that of its shard, not of its cells. */
   private static boolean isMovable(Layer layer, ShardId parent) {
     Range<Long> hashes = Layers.getHashes(layer);
     ShardId child = parent.getChildContaining(hashes.lowerEndpoint());

@@ -152,7 +152,7 @@ public final class HandoffReceiver {
           if (reservation != null) {
             reservation.states.putAll(states);
             reservation.activityNanos = scope.readNanos();
-            // A source of 60a4fa4 sends no idle times.
+            // A source of 0.3.0 sends no idle times.
             Streams.forEachPair(
                 states.keySet().stream(),
                 chunk.getIdleSecondsList().stream(),

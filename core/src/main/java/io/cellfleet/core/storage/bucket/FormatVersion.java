@@ -6,8 +6,8 @@ import io.cellfleet.core.proto.OwnershipRecordOrBuilder;
 import io.cellfleet.core.proto.RecordedSchemaOrBuilder;
 
 /**
- * The storage format of a message, which is also the version in its frame. Release 60a4fa4 reads
- * only format 1, and treats an object with any other frame version as corrupt.
+ * The storage format of a message, which is also the version in its frame. Release 0.3.0 reads only
+ * format 1, and treats an object with any other frame version as corrupt.
  *
  * <p>Invariant: the {@code format_version} of an object never decreases. It is part of the message,
  * so a write that starts from {@code toBuilder()} preserves it.

@@ -236,7 +236,7 @@ public final class LeaseKeeper {
   }
 
   /**
-   * Release 60a4fa4 would ignore the extension. The writer of a busy log gets none, because it can
+   * Release 0.3.0 would ignore the extension. The writer of a busy log gets none, because it can
    * delete segments only after its lease has published their floor.
    */
   private boolean isExtensionAllowed() {

@@ -112,7 +112,7 @@ public final class SchemaHistory {
   }
 
   /**
-   * Returns whether commit 83c3b02 has accepted the version. A partial fingerprint counts only for
+   * Returns whether release 0.2.0 has accepted the version. A partial fingerprint counts only for
    * the first version that has it, since a later one may differ in the members that it omits.
    */
   private static boolean isPartiallyRecorded(RecordedSchema recorded, ApplicationSchema schema) {

@@ -46,7 +46,7 @@ public final class IdempotencyRecords {
   }
 
   /**
-   * Returns the record for the idempotency key of {@code command}. A bucket of 9fe86a9 can have
+   * Returns the record for the idempotency key of {@code command}. A bucket of 0.1.0 can have
    * several, of which the latest one counts.
    */
   public static Optional<IdempotencyRecord> findRecord(CellState state, CellRequest command) {

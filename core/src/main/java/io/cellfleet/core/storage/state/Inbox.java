@@ -57,7 +57,7 @@ public final class Inbox {
         state.data().get(getReceiptKey(messageKey)), ByteString.EMPTY);
   }
 
-  /** Decodes the value of a call's receipt. One that a restore or 60a4fa4 has written is empty. */
+  /** Decodes the value of a call's receipt. One that a restore or 0.3.0 has written is empty. */
   public static StoredOutcome parseOutcome(ByteString receipt) {
     return receipt.isEmpty()
         ? Continuations.createFailure(

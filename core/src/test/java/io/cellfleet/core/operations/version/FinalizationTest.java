@@ -268,7 +268,7 @@ class FinalizationTest {
     CompletableFuture<Void> refused = fleet.createNode("a", 1L << 30).node.start();
     fleet.runSeconds(10);
     assertThat(refused.exceptionNow())
-        .hasMessageContaining("nodes [older] run a release of cellfleet before 60a4fa4");
+        .hasMessageContaining("nodes [older] run a release of cellfleet before 0.3.0");
     assertThat(older.getState()).isEqualTo(LeaseState.LIVE);
     assertThat(environment.store.objects.subMap("leases/", "leases0")).hasSize(2);
 

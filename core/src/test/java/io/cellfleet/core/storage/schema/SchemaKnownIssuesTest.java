@@ -40,7 +40,7 @@ class SchemaKnownIssuesTest {
             .setRequired(true)
             .build();
     ApplicationSchema running = buildSchema(CELL, STATE).build();
-    // As commit 83c3b02 leaves it after a node of the version with the field has started again.
+    // As release 0.2.0 leaves it after a node of the version with the field has started again.
     RecordedSchema recorded =
         addVersions(buildSchema(CELL, STATE, time)).toBuilder()
             .addFingerprints(SchemaHistory.computeFingerprint(running))
@@ -62,7 +62,7 @@ class SchemaKnownIssuesTest {
   @Test
   @ExpectedToFail(withExceptions = IncompatibleSchemaException.class)
   void acceptsRollbackToVersionThatDiffersOnlyInIndirectlyOpenedState() {
-    // Commit 83c3b02 saw only the cell type in both versions.
+    // Release 0.2.0 saw only the cell type in both versions.
     long partialFingerprint = SchemaHistory.computeFingerprint(buildSchema(CELL).build());
     RecordedSchema upgraded =
         addVersions(
