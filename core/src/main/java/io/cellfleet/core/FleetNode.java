@@ -20,13 +20,11 @@ import io.cellfleet.core.cell.subscription.Subscription;
 import io.cellfleet.core.cell.wakeup.FailingWorkCollector;
 import io.cellfleet.core.cluster.health.RejoinBackoff;
 import io.cellfleet.core.cluster.membership.ApplicationCheck;
-import io.cellfleet.core.operations.backup.BackupRequestStore;
 import io.cellfleet.core.operations.history.ChangeFeed;
 import io.cellfleet.core.operations.rollout.GateDecision;
 import io.cellfleet.core.operations.rollout.GateQuery;
 import io.cellfleet.core.operations.rollout.RolloutObject;
 import io.cellfleet.core.operations.rollout.RolloutObjectStore;
-import io.cellfleet.core.operations.version.StartupVersionCheck;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ClusterVersionStatus;
@@ -38,14 +36,9 @@ import io.cellfleet.core.shard.activity.ProcessHistory;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerAddress;
 import io.cellfleet.core.storage.bucket.Bucket;
-import io.cellfleet.core.storage.bucket.BucketProbe;
-import io.cellfleet.core.storage.fleet.FleetIdStore;
 import io.cellfleet.core.storage.fleet.FleetTokens;
 import io.cellfleet.core.storage.lease.LeaseStore;
-import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.restore.RestoreRecordStore;
-import io.cellfleet.core.storage.schema.RunningVersionCheck;
-import io.cellfleet.core.storage.schema.SchemaHistory;
 import io.cellfleet.core.storage.schema.SchemaImport;
 import io.cellfleet.core.storage.schema.SchemaStore;
 import java.time.Duration;
@@ -117,13 +110,8 @@ public final class FleetNode implements Node {
     this.clock = new StoreClock(scope);
     this.history = ProcessHistory.createEmpty(scope, clock);
     this.rejoinBackoff = new RejoinBackoff(scope);
-    this.rolloutStore =
-        new RolloutObjectStore(new Bucket(scope, environment.store(), clock, counters));
-    this.changeFeed =
-        new ChangeFeed(
-            scope,
-            new Bucket(scope, environment.store(), clock, counters),
-            environment.heap().getPlan());
+    this.rolloutStore = new RolloutObjectStore(createBucket());
+    this.changeFeed = new ChangeFeed(scope, createBucket(), environment.heap().getPlan());
   }
 
   /**
@@ -136,51 +124,11 @@ public final class FleetNode implements Node {
 
   @Override
   public CompletableFuture<Void> start() {
-    var bucket = new Bucket(scope, environment.store(), clock, counters);
+    Bucket bucket = createBucket();
     var leases = new LeaseStore(scope, bucket);
     successionCheck = new SuccessionCheck(identity, leases);
-    // This check comes first, so that the node writes nothing to a mistyped prefix.
-    return new FleetIdStore(bucket)
-        .checkTokens(tokens, bucketLocation)
-        .thenCompose(_ -> checkBucketAndJoin(bucket, leases));
-  }
-
-  private CompletableFuture<Void> checkBucketAndJoin(Bucket bucket, LeaseStore leases) {
-    // Start these checks now, concurrently with BucketProbe, which takes more round trips than they
-    // do.
-    List<String> cellTypes = SchemaHistory.listCellTypes(config.schema().getMembersList());
-    var applicationCheck = new ApplicationCheck(leases, cellTypes);
-    var versionCheck =
-        new RunningVersionCheck(config.appVersion(), applicationCheck::listAppVersions);
-    // The root is created before any lease, so a missing root beside a lease is damage, not a new
-    // fleet.
-    CompletableFuture<Boolean> initialized = leases.containsAnyLease();
-    var clusterVersion = new StartupVersionCheck(scope, bucket, config);
-    CompletableFuture<Boolean> existingFleetFinalized =
-        initialized.thenCompose(
-            exists -> exists ? clusterVersion.checkExistingFleet() : completedFuture(false));
-    CompletableFuture<Void> compatible =
-        new SchemaStore(scope, bucket, config.schema(), environment.executor())
-            .recordSchema(
-                versionCheck,
-                CompletableFuture.allOf(
-                    new BackupRequestStore(scope, bucket).checkCopyComplete(),
-                    applicationCheck.checkFleet(),
-                    existingFleetFinalized));
-    var probe = new BucketProbe(bucket, scope.generateId());
-    CompletableFuture<?> deletionPermitted = probe.checkDeletion();
-    return probe
-        .checkBucket()
-        .thenAccept(probeKey -> scope.spawn(bucket.deleteKeys(List.of(probeKey))))
-        .thenCompose(_ -> deletionPermitted)
-        .thenCompose(_ -> compatible)
-        .thenCompose(_ -> initialized)
-        .thenCompose(exists ->
-            exists
-                ? existingFleetFinalized
-                : new OwnershipStore(scope, bucket)
-                    .createRoot()
-                    .thenCombine(clusterVersion.initializeNewFleet(), (_, result) -> result))
+    return new StartupChecks(scope, bucket, leases, config, environment.executor())
+        .checkBucket(tokens, bucketLocation)
         .thenCompose(result -> {
           finalized = result;
           startIncarnation(Optional.empty());
@@ -292,16 +240,15 @@ public final class FleetNode implements Node {
 
   @Override
   public CompletableFuture<Void> importSchema(RecordedSchema backupSchema, boolean dryRun) {
-    var bucket = new Bucket(scope, environment.store(), clock, counters);
     return new SchemaImport(
-            new SchemaStore(scope, bucket, config.schema(), environment.executor()),
+            new SchemaStore(scope, createBucket(), config.schema(), environment.executor()),
             this::hasMixedAppVersions)
         .importSchema(backupSchema, dryRun);
   }
 
   @Override
   public RestoreRecordStore getRestoreRecords() {
-    return new RestoreRecordStore(new Bucket(scope, environment.store(), clock, counters));
+    return new RestoreRecordStore(createBucket());
   }
 
   @Override
@@ -405,6 +352,10 @@ public final class FleetNode implements Node {
       incarnation.leave.retireLease();
     }
     return stopped;
+  }
+
+  private Bucket createBucket() {
+    return new Bucket(scope, environment.store(), clock, counters);
   }
 
   private void startIncarnation(Optional<String> predecessor) {
