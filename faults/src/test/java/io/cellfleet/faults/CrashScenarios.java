@@ -35,6 +35,16 @@ class CrashScenarios extends FleetScenario {
     restartFleet();
   }
 
+  /** The zone of the log's writer stops answering while another node drains or starts. */
+  @Test
+  void recoversFromLossOfZoneDuringDeploy() throws Exception {
+    settings.nodeCount = 6;
+    settings.usesZones = true;
+    startFleet();
+    runSteps("deploy:3+lose-zone:10s@5s");
+    expectService("the deploy's end", history.getTimeUs(), fleet.getNodes());
+  }
+
   @Test
   void recoversCellWith100000Writes() throws Exception {
     startFleet();

@@ -19,6 +19,7 @@ final class FleetSettings {
   boolean optimizesCode;
 
   boolean proxiesPeers;
+  boolean usesZones;
   URI upstream;
   final List<String> nodeArguments = new ArrayList<>();
 
@@ -46,6 +47,7 @@ final class FleetSettings {
         arguments,
         null,
         0,
-        proxiesPeers);
+        proxiesPeers,
+        usesZones);
   }
 }

@@ -124,7 +124,8 @@ public final class Fleet implements AutoCloseable {
               adminUrl.getAuthority(),
               new InetSocketAddress(nodeUrl.getHost(), nodeUrl.getPort()),
               adminUrl,
-              Target.CELLFLEET));
+              Target.CELLFLEET,
+              /* zone= */ ""));
     }
     URI storeUrl = options.storeUrl();
     return new Fleet(

@@ -26,6 +26,7 @@ public sealed interface FleetOptions {
    * @param workerdBinary runs as every node instead of {@code nodeLauncher}, unless it is null
    * @param nodeCoreCount each node is pinned to this many cores of its own, unless it is 0
    * @param usesRelay all connections pass a relay that can hold or delay them
+   * @param usesZones the nodes are assigned to three zones in turn
    */
   record Local(
       Path storeLauncher,
@@ -39,7 +40,8 @@ public sealed interface FleetOptions {
       List<String> nodeArguments,
       @Nullable Path workerdBinary,
       int nodeCoreCount,
-      boolean usesRelay)
+      boolean usesRelay,
+      boolean usesZones)
       implements FleetOptions {
     public Local withNodeArgument(String argument) {
       return new Local(
@@ -54,10 +56,11 @@ public sealed interface FleetOptions {
           Stream.concat(nodeArguments.stream(), Stream.of(argument)).toList(),
           workerdBinary,
           nodeCoreCount,
-          usesRelay);
+          usesRelay,
+          usesZones);
     }
 
-    public Local withRelay() {
+    public Local withNetwork(boolean usesRelay, boolean usesZones) {
       return new Local(
           storeLauncher,
           nodeLauncher,
@@ -70,7 +73,8 @@ public sealed interface FleetOptions {
           nodeArguments,
           workerdBinary,
           nodeCoreCount,
-          /* usesRelay= */ true);
+          usesRelay,
+          usesZones);
     }
   }
 

@@ -27,6 +27,7 @@ public final class LaunchPlan {
 
   private static final String HOST = "127.0.0.1";
   private static final int PORTS_PER_NODE = 3;
+  private static final int ZONE_COUNT = 3;
   private static final long MIB = 1 << 20;
 
   /**
@@ -113,7 +114,8 @@ public final class LaunchPlan {
         "node" + index,
         new InetSocketAddress(InetAddress.ofLiteral(HOST), port),
         formatUrl(port + 2),
-        workerd == null ? Target.CELLFLEET : Target.WORKERD);
+        workerd == null ? Target.CELLFLEET : Target.WORKERD,
+        options.usesZones() ? "zone" + index % ZONE_COUNT : "");
   }
 
   private int getNodeIndex(NodeAddress node) {
@@ -218,6 +220,9 @@ public final class LaunchPlan {
     }
     if (options.usesRelay()) {
       command.add("--advertise-host=" + RelayNetwork.HOST_NAME);
+    }
+    if (options.usesZones()) {
+      command.add("--zone=" + node.zone());
     }
     command.addAll(options.nodeArguments());
     // Each JVM would otherwise size its compiler, collector and I/O threads for the whole machine.

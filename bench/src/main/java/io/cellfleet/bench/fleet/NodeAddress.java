@@ -8,5 +8,7 @@ import java.net.URI;
  *
  * @param nodeId a placeholder for a remote node, whose id {@link NodeMonitor} learns from its
  *     status
+ * @param zone empty unless the harness assigns zones
  */
-public record NodeAddress(String nodeId, InetSocketAddress endpoint, URI adminUrl, Target target) {}
+public record NodeAddress(
+    String nodeId, InetSocketAddress endpoint, URI adminUrl, Target target, String zone) {}

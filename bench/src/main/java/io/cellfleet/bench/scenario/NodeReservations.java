@@ -48,13 +48,19 @@ final class NodeReservations {
     Map<NodeMonitor, Double> weights =
         switch (selection) {
           case LARGEST_OWNERS -> Maps.toMap(candidates, node -> node.getStatus().getOwnedShare());
-          case LOG_WRITERS -> countNewSegments(candidates);
+          case LOG_WRITERS, ZONE -> countNewSegments(candidates);
         };
-    List<NodeMonitor> nodes =
+    List<NodeMonitor> rankedNodes =
         weights.entrySet().stream()
             .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-            .limit(nodeCount)
             .map(Map.Entry::getKey)
+            .toList();
+    String zone = rankedNodes.getFirst().getAddress().zone();
+    List<NodeMonitor> nodes =
+        rankedNodes.stream()
+            .filter(node ->
+                selection != Step.NodeSelection.ZONE || node.getAddress().zone().equals(zone))
+            .limit(nodeCount)
             .toList();
     reservedNodes.addAll(nodes);
     return nodes;

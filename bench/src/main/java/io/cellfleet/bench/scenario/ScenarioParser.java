@@ -3,6 +3,7 @@ package io.cellfleet.bench.scenario;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.cellfleet.bench.scenario.Step.NodeSelection.LARGEST_OWNERS;
 import static io.cellfleet.bench.scenario.Step.NodeSelection.LOG_WRITERS;
+import static io.cellfleet.bench.scenario.Step.NodeSelection.ZONE;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
@@ -23,7 +24,7 @@ import java.util.function.Function;
 public final class ScenarioParser {
   /** The syntax of every step. */
   public static final String SYNTAX =
-      "warmup:TIME, steady:TIME, rate:FACTOR:TIME, noisy:RATE:BYTES:TIME, contend:THREADS:STEP, find-peak:FACTOR:TIME, deploy[:NODES[:BATCH]][+FAULT@TIME...], surge[:COUNT], add:NODES[:TIME], remove:NODES[:TIME], kill[:NODES[:DOWNTIME]], terminate[:NODES], pause:TIME[:NODES], lose:TIME[:NODES], stutter:TIME[:NODES], cut:TIME[:NODES], cut-peers:TIME[:NODES], cut-link:TIME[:NODES], isolate:TIME[:NODES], delay:TIME[:NODES], kill-writer[:DOWNTIME], FAULT-writer:TIME, outage:TIME, errors:SHARE:TIME, lost-responses:SHARE:TIME, throttle:WRITES:READS:TIME, backup[:BUCKET], observe:NAME:TIME, observe-deploy[:TIMEOUT[:NODE_TIMEOUT]], observe-restart[:TIMEOUT]";
+      "warmup:TIME, steady:TIME, rate:FACTOR:TIME, noisy:RATE:BYTES:TIME, contend:THREADS:STEP, find-peak:FACTOR:TIME, deploy[:NODES[:BATCH]][+FAULT@TIME...], surge[:COUNT], add:NODES[:TIME], remove:NODES[:TIME], kill[:NODES[:DOWNTIME]], terminate[:NODES], pause:TIME[:NODES], lose:TIME[:NODES], stutter:TIME[:NODES], cut:TIME[:NODES], cut-peers:TIME[:NODES], cut-link:TIME[:NODES], isolate:TIME[:NODES], delay:TIME[:NODES], kill-writer[:DOWNTIME], FAULT-writer:TIME, FAULT-zone:TIME, outage:TIME, errors:SHARE:TIME, lost-responses:SHARE:TIME, throttle:WRITES:READS:TIME, backup[:BUCKET], observe:NAME:TIME, observe-deploy[:TIMEOUT[:NODE_TIMEOUT]], observe-restart[:TIMEOUT]";
 
   private final Queue<String> tokens;
   private final Function<String, Duration> durationParser;
@@ -113,6 +114,7 @@ public final class ScenarioParser {
         checkArgument(
             local.workerdBinary() == null
                 || !(step.needsRelay()
+                    || step.needsZones()
                     || overlapsFaults
                     || action instanceof Step.Surge
                     || action instanceof Step.Backup),
@@ -166,10 +168,13 @@ public final class ScenarioParser {
 
   private Step.NodeFault parseNodeFault(String name) {
     FaultKind kind =
-        FaultKind.findByStepName(name.replaceFirst("-writer$", ""))
+        FaultKind.findByStepName(name.replaceFirst("-(writer|zone)$", ""))
             .orElseThrow(() -> new IllegalArgumentException("expected one of " + SYNTAX));
     String defaultDuration = kind == FaultKind.KILL ? "5s" : "";
-    if (!name.equals(kind.stepName)) {
+    if (name.endsWith("-zone")) {
+      return new Step.NodeFault(kind, ZONE, Integer.MAX_VALUE, parseDuration(defaultDuration));
+    }
+    if (name.endsWith("-writer")) {
       return new Step.NodeFault(kind, LOG_WRITERS, 1, parseDuration(defaultDuration));
     }
     if (kind == FaultKind.KILL) {

@@ -21,11 +21,19 @@ public record Step(String text, Action action) {
     return listFaultKinds().stream().anyMatch(FaultKind::needsRelay);
   }
 
+  /** Returns whether the step selects its nodes by their zone. */
+  public boolean needsZones() {
+    return listFaults().stream().anyMatch(fault -> fault.selection() == NodeSelection.ZONE);
+  }
+
   List<FaultKind> listFaultKinds() {
+    return listFaults().stream().map(NodeFault::kind).toList();
+  }
+
+  private List<NodeFault> listFaults() {
     return switch (unwrapAction()) {
-      case NodeFault fault -> List.of(fault.kind());
-      case Deploy deploy ->
-          deploy.faults().stream().map(scheduled -> scheduled.fault().kind()).toList();
+      case NodeFault fault -> List.of(fault);
+      case Deploy deploy -> deploy.faults().stream().map(ScheduledFault::fault).toList();
       default -> List.of();
     };
   }
@@ -52,7 +60,9 @@ public record Step(String text, Action action) {
   /** Which nodes a fault hits. A random choice could be a node whose failure tests nothing. */
   enum NodeSelection {
     LARGEST_OWNERS,
-    LOG_WRITERS
+    LOG_WRITERS,
+    /** The nodes in the zone of the busiest log writer. */
+    ZONE
   }
 
   record Load(double rateMultiplier, Duration duration) implements ControlledAction {}

@@ -27,6 +27,7 @@ class ScenarioParserTest {
           List.of(),
           null,
           0,
+          false,
           false);
 
   @Test
@@ -84,6 +85,20 @@ class ScenarioParserTest {
   }
 
   @Test
+  void parsesFaultsOfZone() {
+    List<Step> steps = parseScenario("lose-zone:15s,deploy+kill-zone@1s,lose:15s:2", LOCAL);
+
+    assertThat(steps.getFirst().action())
+        .isEqualTo(
+            new Step.NodeFault(
+                FaultKind.MACHINE_LOSS,
+                Step.NodeSelection.ZONE,
+                Integer.MAX_VALUE,
+                Duration.ofSeconds(15)));
+    assertThat(steps).extracting(Step::needsZones).containsExactly(true, true, false);
+  }
+
+  @Test
   void parsesNoiseAndContention() {
     List<Step> steps =
         parseScenario("noisy:400:30000:20s,contend:6:isolate:5s,contend:2:rate:3:1s", LOCAL);
@@ -108,6 +123,7 @@ class ScenarioParserTest {
         "deploy+steady:1s@1s",
         "kill+pause:1s@1s",
         "pause-writer:1s:2",
+        "lose-zone:1s:2",
         "observe:../name:5s",
         "errors:30:5s",
         "throttle:300:5s",

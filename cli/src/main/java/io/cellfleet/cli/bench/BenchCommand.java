@@ -142,8 +142,10 @@ public final class BenchCommand implements Callable<Integer> {
     String startTime = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString().replace(":", "");
     List<Step> steps =
         ScenarioParser.parseScenario(scenario, new DurationConverter()::convert, fleet);
-    if (fleet instanceof FleetOptions.Local local && steps.stream().anyMatch(Step::needsRelay)) {
-      fleet = local.withRelay();
+    if (fleet instanceof FleetOptions.Local local) {
+      fleet =
+          local.withNetwork(
+              steps.stream().anyMatch(Step::needsRelay), steps.stream().anyMatch(Step::needsZones));
     }
     return new Benchmark(
         workload,

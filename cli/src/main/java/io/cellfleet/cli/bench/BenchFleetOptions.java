@@ -212,7 +212,8 @@ final class BenchFleetOptions {
         nodeArguments,
         target == Target.WORKERD ? workerdBinary : null,
         coreCount,
-        /* usesRelay= */ false);
+        /* usesRelay= */ false,
+        /* usesZones= */ false);
   }
 
   private FleetOptions createRemoteOptions() {
