@@ -45,4 +45,4 @@ ownership records and a version mark. `CellFileTest` damages a file with a paged
 ## Independent check
 
 A model that had not written the command read it against claims, logged handoffs and prepared claims, and ran nothing. A rewrite fences the owner and the successor, and skips both their generations. It found no lost write or
-second owner, apart from [one order that depends on a clock](prepared-claims.md#independent-check).
+second owner, apart from [one order that depended on a clock](bugs/ownership/prepared-claim-after-accepted-loss.md), which is fixed.

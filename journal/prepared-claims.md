@@ -75,4 +75,4 @@ successor's requests or their responses by 3 or 14 s in virtual time, and also k
 The five [runs on real processes](logged-handoff.md#on-real-processes) without a violation had 1,042 prepared claims, and did not find that defect. The check first counted a claim as decided once its owner was recovered, and so reported 15
 records in another run. Each followed a further write in the old generation, as a cancellation is. That is legal until the successor serves, so the check now permits it if the successor writes it.
 
-By reading only, one order still depends on the 3 s: if `accept-loss` clears a recovered lease, a successor that has kept its preparation for all that time would serve from no records.
+By reading, it also found that one order with `accept-loss` depended on the 3 s. That was [reproduced and fixed](bugs/ownership/prepared-claim-after-accepted-loss.md) later.

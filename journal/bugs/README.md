@@ -4,6 +4,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 ## Damaged and replaced objects
 
+- [A sweep reported records as missing that another node had just deleted](damage/concurrent-sweeps.md)
 - [A dead peer's damaged lease isolated the survivor](damage/damaged-peer-lease.md)
 - [Deleted or rolled-back objects gave older state](damage/deleted-log-tail.md)
 - [An earlier version of a lease or ownership record lost writes without an error](damage/earlier-version.md)
@@ -20,6 +21,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The cells of a node that was cut off from its peers were unavailable for over 10 s](ownership/cut-off-node.md)
 - [A node without its peers took shards back after its fence](ownership/cut-off-rejoin.md)
 - [A slow successor served a shard without its owner's last writes](ownership/prepared-claim-after-retirement.md)
+- [After `accept-loss`, a slow successor served a shard without its owner's last writes](ownership/prepared-claim-after-accepted-loss.md)
 - [A drain waited for compactions and splits](ownership/drain-behind-merges.md)
 - [The only serving node gave up its shards in favor of drained nodes](ownership/drained-majority-isolation.md)
 - [Failed handoffs added layers until no node could load a cell](ownership/failed-handoff-layers.md)

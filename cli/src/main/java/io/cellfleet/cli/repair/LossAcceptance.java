@@ -33,8 +33,8 @@ import java.util.stream.Gatherers;
  * Finds the shards and incarnations that need lost objects, and repairs them.
  *
  * <p>Invariant: nothing is written until a preview of the whole repair has found each key damaged
- * and needed, and no other damage in its way. An incarnation's recovery is published only after the
- * last of its shards, so an interrupted repair can be repeated. Each instance runs once.
+ * and needed, and no other damage in its way. An incarnation is retired only after the last of its
+ * shards, so an interrupted repair can be repeated. Each instance runs once.
  */
 final class LossAcceptance {
   private static final Pattern SUPPORTED_KEY =
@@ -97,7 +97,7 @@ final class LossAcceptance {
     lostRecords.forEach(rewriter::rebuildRecord);
     for (String incarnation : blockedIncarnations) {
       if (owners.readRecords(incarnation).salvaged()) {
-        owners.publishRecovery(incarnation);
+        owners.retireIncarnation(incarnation);
       }
     }
     // A corrupt segment would also block the cleanup of its log.

@@ -73,23 +73,13 @@ final class RecordSalvager {
   }
 
   /** Ends the recovery of {@code incarnation}, whose records no shard may need any more. */
-  void publishRecovery(String incarnation) {
-    Versioned<Lease> lease = store.readLease(incarnation);
-    if (lease.value().getState() == LeaseState.RETIRED) {
-      return;
-    }
-    Lease.Builder recovered =
-        lease.value().toBuilder()
-            .setState(LeaseState.RECOVERED)
-            .clearRollUps()
-            .clearLogs()
-            .clearRecoveredRecords();
-    CasResult<Lease> result =
-        store.await(() -> store.leases().writeLease(recovered, lease.etag(), PRIORITY));
-    if (result instanceof CasResult.Applied<Lease>) {
-      store.await(() -> store.leases().raiseMark(result.current().value(), PRIORITY));
-    } else {
-      publishRecovery(incarnation);
+  void retireIncarnation(String incarnation) {
+    while (true) {
+      Versioned<Lease> lease = store.readLease(incarnation);
+      if (lease.value().getState() == LeaseState.RETIRED) {
+        return;
+      }
+      store.await(() -> store.leases().retireLease(lease, PRIORITY));
     }
   }
 

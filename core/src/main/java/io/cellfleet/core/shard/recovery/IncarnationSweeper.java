@@ -9,7 +9,6 @@ import io.cellfleet.core.base.async.WeightedSemaphore;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.proto.Lease;
-import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.WrittenLog;
 import io.cellfleet.core.shard.ownership.RouteTable;
@@ -95,10 +94,26 @@ final class IncarnationSweeper {
       return completedFuture(null);
     }
     return CorruptObjectException.handleWith(
-        membership.refreshLease(incarnation, PRIORITY).thenCompose(this::advanceCleanup),
+        membership.refreshLease(incarnation, PRIORITY).thenCompose(this::runCleanup),
         corruption ->
             logger.error(
                 "Cannot clean up incarnation {}: {}", incarnation, corruption.getMessage()));
+  }
+
+  /**
+   * Another node may run the same cleanup. It changes the lease before it deletes an object, so a
+   * missing object is damage only if the lease is unchanged.
+   */
+  private CompletableFuture<Void> runCleanup(Versioned<Lease> lease) {
+    return CorruptObjectException.recoverWith(
+        advanceCleanup(lease),
+        corruption ->
+            leases
+                .readLease(lease.value().getIncarnation(), PRIORITY)
+                .thenCompose(current ->
+                    current.etag().equals(lease.etag())
+                        ? failedFuture(corruption)
+                        : runCleanup(current)));
   }
 
   private CompletableFuture<Void> advanceCleanup(Versioned<Lease> lease) {
@@ -144,8 +159,9 @@ final class IncarnationSweeper {
   }
 
   private CompletableFuture<Void> retireLease(Versioned<Lease> lease) {
-    return replaceLease(
-        lease, lease.value().toBuilder().setState(LeaseState.RETIRED).clearRecoveredRecords());
+    return leases
+        .retireLease(lease, PRIORITY)
+        .thenCompose(result -> advanceCleanup(result.current()));
   }
 
   private CompletableFuture<Void> replaceLease(Versioned<Lease> lease, Lease.Builder replacement) {

@@ -112,6 +112,24 @@ public final class LeaseStore {
         priority);
   }
 
+  /**
+   * Discards the records of an incarnation that has ended. No shard may need them any more.
+   *
+   * <p>The lease becomes {@code RETIRED}, because a successor serves a prepared claim from the
+   * records of a {@code RECOVERED} one without reading its ownership record again.
+   */
+  public CompletableFuture<CasResult<Lease>> retireLease(
+      Versioned<Lease> lease, Priority priority) {
+    return writeLease(
+        lease.value().toBuilder()
+            .setState(LeaseState.RETIRED)
+            .clearRollUps()
+            .clearLogs()
+            .clearRecoveredRecords(),
+        lease.etag(),
+        priority);
+  }
+
   /** Completes once {@code lease} has its mark. No shard needs the records of a retired lease. */
   public CompletableFuture<Void> raiseMark(Lease lease, Priority priority) {
     return lease.getState() == LeaseState.RETIRED

@@ -8,10 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.layer.Layers;
+import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.reader.BucketReader;
@@ -106,6 +110,41 @@ class PreparedClaimTest {
     assertThat(successor.sendRequest(buildQuery(cellId)).getReply().getVersion()).isEqualTo(1);
   }
 
+  /**
+   * Another node writes the claim, and {@code accept-loss} then discards the owner's records for
+   * the sake of another shard. The successor learns of the recovery only afterwards.
+   */
+  @Test
+  void successorThatLearnsOfRecoveryAfterAcceptedLossKeepsItsChanges() {
+    String incarnation = owner.getIncarnation();
+    TestNode successor = crashOwnerAndAwaitPreparation(Duration.ofMillis(300));
+    hideRecovery(successor, incarnation);
+    while (readRecord().getOwner().equals(incarnation)) {
+      environment.loop.runFor(Duration.ofMillis(10));
+    }
+    var leases = new LeaseStore(environment.scope, environment.createBucket());
+    Lease discarded =
+        environment
+            .loop
+            .awaitResult(
+                leases
+                    .readLease(incarnation, Priority.OWNERSHIP)
+                    .thenCompose(lease -> leases.retireLease(lease, Priority.OWNERSHIP)))
+            .current()
+            .value();
+    successor.store = environment.store;
+    var _ =
+        fleet.deliverCall(
+            successor.node.getPeerAddress().orElseThrow(),
+            PeerRequest.newBuilder()
+                .setSender(findOtherPeer(successor).getIncarnation())
+                .setReceiver(successor.getIncarnation())
+                .setEndedLease(discarded)
+                .build());
+
+    assertThat(successor.sendRequest(buildQuery(cellId)).getReply().getVersion()).isEqualTo(1);
+  }
+
   @Test
   void reportsPutBackOfUnpreparedRecord() {
     ByteString unprepared = environment.store.objects.get(recordKey);
@@ -163,6 +202,29 @@ class PreparedClaimTest {
                     : fleet.deliverCall(target, request);
       }
     }
+  }
+
+  /** {@code successor} learns neither of the recovery of {@code incarnation} nor of any claim. */
+  private void hideRecovery(TestNode successor, String incarnation) {
+    var address = successor.node.getPeerAddress().orElseThrow();
+    successor.delayStoreRequests(
+        FOREVER,
+        request ->
+            String.valueOf(request).matches("(?s).*key=(leases|records)/" + incarnation + ".*"));
+    for (TestNode peer : peers) {
+      peer.transport =
+          (target, request) ->
+              (peer.equals(successor) || target.equals(address))
+                      && (request.hasEndedLease()
+                          || request.hasClaimedRoutes()
+                          || request.hasStatus())
+                  ? new CompletableFuture<>()
+                  : fleet.deliverCall(target, request);
+    }
+  }
+
+  private TestNode findOtherPeer(TestNode excluded) {
+    return peers.stream().filter(peer -> !peer.equals(excluded)).findFirst().orElseThrow();
   }
 
   /** Returns the successor. */

@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.Segment;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
@@ -16,6 +17,7 @@ import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -93,6 +95,39 @@ class SweepSafetyTest {
     fleet.runSeconds(30);
 
     assertBothWrites(reader, id);
+  }
+
+  /** A sweep that took the missing records for damage would end with an error, and not continue. */
+  @Test
+  void continuesCleanupAfterAnotherNodeHasDeletedRecoveredRecords() {
+    TestNode owner = startNodeWithShards();
+    // The sweep reads a block only if that spans several shards.
+    List<String> ids = List.of("a", "b", "c", "d");
+    ids.forEach(id -> writeTwice(owner, id));
+    String incarnation = owner.getIncarnation();
+    String recordPrefix = "records/" + incarnation;
+    owner.kill();
+    TestNode sweeper = fleet.startNode("sweeper");
+    ids.forEach(id -> assertBothWrites(sweeper, id));
+    var otherSweep = new CompletableFuture<Void>();
+    var leases = new LeaseStore(environment.scope, environment.createBucket());
+    sweeper.store =
+        (request, pool, timeout) ->
+            request instanceof StoreRequest.GetRange read && read.key().startsWith(recordPrefix)
+                ? leases
+                    .readLease(incarnation, Priority.OWNERSHIP)
+                    .thenCompose(lease -> leases.retireLease(lease, Priority.OWNERSHIP))
+                    .thenCompose(_ -> {
+                      objects.keySet().removeIf(key -> key.startsWith(recordPrefix));
+                      otherSweep.complete(null);
+                      return environment.store.send(request, pool, timeout);
+                    })
+                : environment.store.send(request, pool, timeout);
+
+    environment.loop.awaitResult(otherSweep);
+    fleet.runSeconds(10);
+
+    assertThat(objects).doesNotContainKey(LeaseStore.getMarkerKey(incarnation));
   }
 
   private TestNode startNodeWithShards() {
