@@ -148,6 +148,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [HAProxy with TCP checks failed requests when two nodes restarted at once](http/haproxy-concurrent-restarts.md)
 - [HAProxy with TCP checks failed requests while it still counted restarted nodes as down](http/haproxy-late-rise.md)
 - [Health checks without a token took the request budget](http/health-check-budget.md)
+- [A stream's first event came after 11.2 s](http/subscription-queue-delay.md)
 - [Idle connections took every file descriptor](http/idle-connection-descriptors.md)
 - [A quiet node stopped before HAProxy had noticed](http/idle-node-stop.md)
 - [The documented nginx configuration refused bodies above 1 MiB](http/nginx-body-limit.md)

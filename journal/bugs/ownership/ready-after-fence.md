@@ -15,3 +15,7 @@ An independent model tester of the core then cut off two of five nodes together,
 **Test.** `ReadinessProbeTest`. It was an expected failure before, and its second case fails without the fenced answer.
 
 **Cost.** `/readyz` takes a round trip to the store, at most 0.9 s, and up to five GETs a second.
+
+**With one peer.** The [release check](../../release-check.md) got 200 from a fenced node whose clock had stopped, in 1 of 9 suspensions, after two of four nodes were killed. With fewer than two peers, a
+lease read of over 250 ms made the probe trust that clock at once. It now asks its peer too, and trusts the clock only if neither answers within 750 ms.
+`ReadinessProbeTest.asksItsOnlyPeerWhileStoreStalls` fails without that. A result is reused for 200 ms of the node's own clock, so one check right after a suspension can still succeed.

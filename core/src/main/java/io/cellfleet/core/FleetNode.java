@@ -145,12 +145,12 @@ public final class FleetNode implements Node {
   }
 
   @Override
-  public Subscription subscribe(ClientRequest query, Subscriber subscriber) {
+  public Subscription subscribe(ClientRequest query, long waitedNanos, Subscriber subscriber) {
     if (incarnation == null || !incarnation.lifecycle.isAcceptingRequests()) {
       subscriber.acceptFailure(NOT_JOINED.getError());
       return Subscription.ENDED;
     }
-    return incarnation.cells.subscriptions.subscribe(query, subscriber);
+    return incarnation.cells.subscriptions.subscribe(query, waitedNanos, subscriber);
   }
 
   @Override

@@ -45,9 +45,10 @@ public interface Node {
   /**
    * Sends the results of {@code query}, which is marked as subscribed, to {@code subscriber}.
    * Within 10 seconds of a write's acknowledgement, it gets a result that includes the write, or a
-   * failure. It may get a failure before this method returns.
+   * failure. It may get a failure before this method returns. The first result or failure has a
+   * request's deadline, of which {@code waitedNanos} are already used.
    */
-  Subscription subscribe(ClientRequest query, Subscriber subscriber);
+  Subscription subscribe(ClientRequest query, long waitedNanos, Subscriber subscriber);
 
   /** Notes that a request has waited {@code delayNanos} for the event loop. */
   void recordQueueingDelay(long delayNanos);

@@ -211,6 +211,18 @@ final class SubscriptionTest {
   }
 
   @Test
+  void countsQueueDelayTowardDeadlineOfFirstResult() {
+    for (TestNode node : List.of(entry, owner, other)) {
+      node.delayStoreRequests(Duration.ofHours(1), _ -> true);
+    }
+
+    Recorder recorder = subscribe(entry, Duration.ofSeconds(3));
+    fleet.runSeconds(6);
+
+    assertThat(recorder.events).singleElement().asString().startsWith("!");
+  }
+
+  @Test
   void endsSubscriptionAtPermanentErrorButNotAtRetryableOne() {
     Recorder recorder = subscribe(entry);
 
@@ -292,10 +304,16 @@ final class SubscriptionTest {
 
   /** Returns one second after the start of the subscription. */
   private Recorder subscribe(TestNode node) {
+    return subscribe(node, Duration.ZERO);
+  }
+
+  private Recorder subscribe(TestNode node, Duration queueDelay) {
     var recorder = new Recorder();
     recorder.subscription =
         node.node.subscribe(
-            ClientRequest.of(buildQuery(cellId).setSubscribed(true).build()), recorder);
+            ClientRequest.of(buildQuery(cellId).setSubscribed(true).build()),
+            queueDelay.toNanos(),
+            recorder);
     fleet.runSeconds(1);
     return recorder;
   }

@@ -42,8 +42,8 @@ class ForwardingNode implements Node {
   }
 
   @Override
-  public Subscription subscribe(ClientRequest query, Subscriber subscriber) {
-    return delegate.subscribe(query, subscriber);
+  public Subscription subscribe(ClientRequest query, long waitedNanos, Subscriber subscriber) {
+    return delegate.subscribe(query, waitedNanos, subscriber);
   }
 
   @Override

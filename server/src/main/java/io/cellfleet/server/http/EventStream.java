@@ -43,6 +43,7 @@ final class EventStream {
   private final UnaryOperator<FullHttpResponse> responseFilter;
   private final RequestLabels labels;
   private final long startNanos;
+  private final long receivedNanos;
   private final NodeSide nodeSide = new NodeSide();
 
   private @Nullable SharedEvent waitingEvent;
@@ -67,6 +68,7 @@ final class EventStream {
     this.responseFilter = exchange.responseFilter;
     this.labels = exchange.labels;
     this.startNanos = exchange.startNanos;
+    this.receivedNanos = exchange.receivedNanos;
   }
 
   /** Starts a stream that {@link EventStreams#acquireStream} has counted. */
@@ -219,7 +221,8 @@ final class EventStream {
     public void start(OverloadShedder.Permit permit) {
       permit.release(); // A stream has no end that a waiting request could expect.
       if (channel.isOpen()) {
-        subscription = route.streams().node.subscribe(route.query(), this);
+        subscription =
+            route.streams().node.subscribe(route.query(), System.nanoTime() - receivedNanos, this);
       }
     }
 

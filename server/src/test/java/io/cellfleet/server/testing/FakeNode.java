@@ -151,7 +151,7 @@ public final class FakeNode implements Node {
   }
 
   @Override
-  public Subscription subscribe(ClientRequest query, Subscriber subscriber) {
+  public Subscription subscribe(ClientRequest query, long waitedNanos, Subscriber subscriber) {
     clientRequests.add(query.request());
     subscribers.add(subscriber);
     if (firstResult != null) {

@@ -117,6 +117,7 @@ final class SubscriptionWorkload implements FleetInvariant {
             .getNode()
             .subscribe(
                 ClientRequest.of(query.toRequest().toBuilder().setSubscribed(true).build()),
+                /* waitedNanos= */ 0,
                 stream);
   }
 

@@ -67,9 +67,9 @@ final class SubscriptionGroup {
         /* minAvailableBytes= */ 0);
   }
 
-  void addSubscriber(Subscriber subscriber, long nowNanos) {
-    if (awaitingNextRead.isEmpty()) {
-      waitStartNanos = nowNanos;
+  void addSubscriber(Subscriber subscriber, long arrivalNanos) {
+    if (awaitingNextRead.isEmpty() || arrivalNanos < waitStartNanos) {
+      waitStartNanos = arrivalNanos;
     }
     awaitingNextRead.add(subscriber);
   }

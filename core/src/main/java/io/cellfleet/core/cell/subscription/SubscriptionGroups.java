@@ -82,7 +82,7 @@ public final class SubscriptionGroups {
   }
 
   /** Subscribes to {@code query}, whose request is marked as subscribed and has no trace. */
-  public Subscription subscribe(ClientRequest query, Subscriber subscriber) {
+  public Subscription subscribe(ClientRequest query, long waitedNanos, Subscriber subscriber) {
     if (!finalized.getAsBoolean()) {
       subscriber.acceptFailure(SubscriptionErrors.NOT_FINALIZED);
       return Subscription.ENDED;
@@ -92,7 +92,7 @@ public final class SubscriptionGroups {
     }
     SubscriptionGroup group =
         groupsByQuery.computeIfAbsent(query.request(), _ -> createGroup(query));
-    group.addSubscriber(subscriber, scope.readNanos());
+    group.addSubscriber(subscriber, scope.readNanos() - waitedNanos);
     if (group.tryReserveMemory(/* resultBytes= */ 0)) {
       scope.runGuarded(() -> readIfNeeded(group));
     } else {

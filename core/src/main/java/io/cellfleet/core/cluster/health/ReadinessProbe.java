@@ -79,16 +79,13 @@ public final class ReadinessProbe {
   /**
    * Completes {@code confirmed} with true once half of the sampled peers have answered a heartbeat
    * without {@code caller_fenced}. A {@link FailureVote} needs a majority, so one of those peers
-   * would know of it. With fewer than two peers no vote can succeed, and only the lease's expiry
-   * fences this node.
+   * would know of it. With fewer than two peers no vote can succeed, so silence leaves the decision
+   * to the lease's expiry. That is the last resort, because this node's clock may have stopped.
    */
   private CompletableFuture<Boolean> askPeers(CompletableFuture<Boolean> confirmed) {
     List<Member> peers =
         membership.streamSuccessors().limit(FailureVote.MAX_OBSERVER_COUNT).toList();
-    if (peers.size() < 2) {
-      return completedFuture(true);
-    }
-    var missingAnswerCount = new AtomicInteger(peers.size() / 2);
+    var missingAnswerCount = new AtomicInteger(Math.max(1, peers.size() / 2));
     Consumer<Heartbeat> recordAnswer =
         heartbeat -> {
           if (heartbeat.getCallerFenced()) {
@@ -102,6 +99,6 @@ public final class ReadinessProbe {
             observer
                 .sendHeartbeat(peer, HeartbeatRequest.getDefaultInstance())
                 .thenAccept(answer -> answer.ifPresent(recordAnswer))));
-    return scope.limitWait(confirmed, PEER_TIMEOUT, false);
+    return scope.limitWait(confirmed, PEER_TIMEOUT, peers.size() < 2);
   }
 }

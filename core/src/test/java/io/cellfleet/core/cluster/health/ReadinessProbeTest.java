@@ -3,6 +3,9 @@ package io.cellfleet.core.cluster.health;
 import static io.cellfleet.core.testing.TestFleet.buildCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellfleet.core.proto.Heartbeat;
+import io.cellfleet.core.proto.PeerResponse;
+import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.time.Duration;
@@ -13,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadinessProbeTest {
   private final TestFleet fleet = new TestFleet();
@@ -59,6 +63,34 @@ class ReadinessProbeTest {
     assertThat(majority.getFirst().sendRequest(buildCommand(id)).hasReply()).isTrue();
 
     assertUnreadyWithLiveLease(leaseAgeMillis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void asksItsOnlyPeerWhileStoreStalls(boolean reportsFence) {
+    peers.getLast().stop();
+    fleet.runSeconds(60);
+    victim.store = (_, _, _) -> new CompletableFuture<>();
+    victim.transport =
+        (_, _) ->
+            CompletableFuture.completedFuture(
+                new PeerResult.Answered(
+                    PeerResponse.newBuilder()
+                        .setHeartbeat(Heartbeat.newBuilder().setCallerFenced(reportsFence))
+                        .build()
+                        .toByteString()));
+
+    assertThat(confirmReadiness()).isEqualTo(!reportsFence);
+    assertThat(victim.node.hasLiveLease()).isTrue();
+  }
+
+  @Test
+  void staysReadyWithoutPeersWhileStoreStalls() {
+    peers.forEach(TestNode::stop);
+    fleet.runSeconds(60);
+    victim.store = (_, _, _) -> new CompletableFuture<>();
+
+    assertThat(confirmReadiness()).isTrue();
   }
 
   @Test
