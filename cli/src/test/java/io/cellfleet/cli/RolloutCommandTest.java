@@ -1139,7 +1139,8 @@ class RolloutCommandTest extends StubFleetFixture {
 
   @Test
   @ExpectedToFail(
-      value = "Without a record, a version whose only node has restarted counts as the newer one",
+      value =
+          "KI-13: Without a record, a version whose only node has restarted counts as the newer one",
       withExceptions = AssertionError.class)
   void revertsDeployThatAnotherToolBeganAfterLastOldNodeRestarts() {
     runFailingRolloutAfterLastOldNodeRestarts("v2", "restart n0 v2");
@@ -1158,7 +1159,8 @@ class RolloutCommandTest extends StubFleetFixture {
 
   @Test
   @ExpectedToFail(
-      value = "Without a record, a version whose only node has restarted counts as the newer one",
+      value =
+          "KI-13: Without a record, a version whose only node has restarted counts as the newer one",
       withExceptions = AssertionError.class)
   void doesNotRevertManualRollbackOfAnotherToolsDeployAfterLastOldNodeRestarts() {
     runFailingRolloutAfterLastOldNodeRestarts("v1", "restart n1 v1");

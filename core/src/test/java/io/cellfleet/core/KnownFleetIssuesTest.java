@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * The open bugs of clocks, links and shared logs, which the README lists. As in {@link
+ * The open bugs of clocks and takeovers, which docs/known-issues.md lists. As in {@link
  * KnownIssuesTest}, a failed precondition is an {@link IllegalStateException}.
  */
 class KnownFleetIssuesTest {
@@ -33,9 +33,55 @@ class KnownFleetIssuesTest {
 
   /** The node cannot yet tell its slow clock from a jump of the store's date. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "KI-9: The estimate of the clock rate needs a minute",
+      withExceptions = AssertionError.class)
   void answersWithinTenSecondsInFirstMinuteOfSlowClock() {
     assertAnswerWithinTenSeconds(startThreeNodes(0.6, /* runSeconds= */ 30));
+  }
+
+  @Test
+  void takesOverFromSilentOwnerWithinOneSecond() {
+    assertTakeoverWithinOneSecond(Duration.ZERO);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-20: An overloaded node abstains from a failure vote",
+      withExceptions = AssertionError.class)
+  void takesOverFromSilentOwnerWithinOneSecondWhilePeersAreOverloaded() {
+    assertTakeoverWithinOneSecond(Duration.ofMillis(50));
+  }
+
+  /** The peers of the owner report that their requests wait {@code eventLoopDelay}. */
+  private void assertTakeoverWithinOneSecond(Duration eventLoopDelay) {
+    List<TestNode> nodes = startThreeNodes(1);
+    TestNode entry = nodes.getFirst();
+    TestNode owner = nodes.get(1);
+    String id = fleet.findCellOwnedBy("owner", entry);
+    String ownerIncarnation = owner.getIncarnation();
+    List<TestNode> peers = List.of(entry, nodes.getLast());
+    peers.forEach(peer -> repeatEventLoopDelay(peer, eventLoopDelay));
+    fleet.runSeconds(1);
+    for (TestNode peer : peers) {
+      peer.transport =
+          (address, request) ->
+              address.incarnation().equals(ownerIncarnation)
+                  ? new CompletableFuture<>()
+                  : fleet.deliverCall(address, request);
+    }
+    owner.kill();
+    long startNanos = environment.loop.readNanos();
+
+    checkState(entry.sendRequest(buildCommand(id)).hasReply());
+
+    assertThat(Duration.ofNanos(environment.loop.readNanos() - startNanos))
+        .isLessThanOrEqualTo(Duration.ofSeconds(1));
+  }
+
+  private void repeatEventLoopDelay(TestNode node, Duration delay) {
+    node.node.recordQueueingDelay(delay.toNanos());
+    environment.scope.schedule(Duration.ofMillis(20), () -> repeatEventLoopDelay(node, delay));
   }
 
   private void assertAnswerWithinTenSeconds(List<TestNode> nodes) {
@@ -51,7 +97,9 @@ class KnownFleetIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "KI-8: The expiry horizon stays ahead of the Date",
+      withExceptions = AssertionError.class)
   void servesCommandSoonAfterStoreDateHasMovedBack() {
     TestNode entry = startThreeNodes(1).getFirst();
     String id = fleet.findCellOwnedBy("owner", entry);
@@ -67,7 +115,9 @@ class KnownFleetIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "KI-8: A node accepts a jump of the Date only after about 90 s",
+      withExceptions = AssertionError.class)
   void givesCellTheTimeSoonAfterJumpOfStoreDate() {
     fleet.cellMethod = KnownFleetIssuesTest::readTime;
     TestNode node = fleet.startNode("node");

@@ -24,8 +24,9 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * The core's open bugs, which the README lists. Each test asserts the promise that its bug breaks,
- * and nothing else: a failed precondition is an {@link IllegalStateException}.
+ * The core's entries in docs/known-issues.md, and the assumptions of docs/guarantees.md. Each test
+ * asserts the promise that its bug breaks, and nothing else: a failed precondition is an {@link
+ * IllegalStateException}.
  */
 class KnownIssuesTest {
   private final TestFleet fleet = new TestFleet();
@@ -33,7 +34,9 @@ class KnownIssuesTest {
   private final NavigableMap<String, ByteString> objects = environment.store.objects;
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Assumption A-1: The bucket equals an earlier valid state",
+      withExceptions = AssertionError.class)
   void detectsEarlierVersionOfOwnershipRecordWithoutItsMark() {
     TestNode owner = startNodeWithShards();
     Map<String, ByteString> earlierRecords = Map.copyOf(objects.subMap("shards/", "shards0"));
@@ -46,7 +49,9 @@ class KnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Assumption A-2: The later version has no mark",
+      withExceptions = AssertionError.class)
   void detectsEarlierVersionIfWriterEndedWhileItsMarkWasUnreadable() {
     TestNode owner = startNodeWithShards();
     Map<String, ByteString> earlierRecords = Map.copyOf(objects.subMap("shards/", "shards0"));
@@ -61,7 +66,9 @@ class KnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "KI-7: A claim retries the read of the mark without a timeout",
+      withExceptions = AssertionError.class)
   void claimsShardWhoseVersionMarkIsUnreadable() {
     TestNode owner = startNodeWithShards();
     checkState(owner.sendRequest(buildCommand("id")).hasReply());
@@ -81,7 +88,9 @@ class KnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "KI-3: Fewer than three wall clocks cannot outvote the Date",
+      withExceptions = AssertionError.class)
   void firesNoAlarmEarlyIfStoreDateOfSingleNodeStaysAhead() {
     TestNode node = startNodeWithShards();
     long dueSeconds = environment.store.getDateSeconds() + 3_600;

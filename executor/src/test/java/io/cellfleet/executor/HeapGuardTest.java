@@ -92,7 +92,9 @@ class HeapGuardTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The JDK's code has no checks", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "KI-24: The JDK's code has no checks",
+      withExceptions = AssertionError.class)
   void stopsLoopWithinTheJdkBeforeTheHeapIsFull() throws Exception {
     assertThat(runMethod("retainWithinJdk")).contains(GUARD_MESSAGE);
   }

@@ -47,7 +47,7 @@ class InitializerTest {
   /** Has its own process, in which it leaves a class of the JDK unusable. */
   @Test
   @ExpectedToFail(
-      value = "A class of the JDK cannot be loaded again",
+      value = "KI-25: A class of the JDK cannot be loaded again",
       withExceptions = AssertionError.class)
   void stackOverflowInInitializerOfJdkAffectsOnlyItsCell(@TempDir Path directory) throws Exception {
     assertThat(ChildJvm.runMain(InitializerTest.class, directory)).isEqualTo("{'depth':2}");

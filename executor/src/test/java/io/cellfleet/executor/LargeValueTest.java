@@ -150,7 +150,7 @@ class LargeValueTest {
 
   @Test
   @ExpectedToFail(
-      value = "A slow call counts although it has not built its value yet",
+      value = "KI-5: A slow call counts although it has not built its value yet",
       withExceptions = AssertionError.class)
   void twoSlowCellsDoNotExcludeOtherCells() {
     host.close();
@@ -173,7 +173,7 @@ class LargeValueTest {
 
   @Test
   @ExpectedToFail(
-      value = "The limit applies only once a call has returned or stored a large value",
+      value = "KI-5: The limit applies only once a call has returned or stored a large value",
       withExceptions = AssertionError.class)
   void buildsTwoOfTheFirstLargeValuesAtATime() {
     List<CompletableFuture<ExecutionResult>> calls = submitCalls("holdTextUntilRelease", "");

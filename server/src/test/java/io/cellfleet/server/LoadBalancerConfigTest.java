@@ -81,7 +81,9 @@ final class LoadBalancerConfigTest {
   }
 
   @Test
-  @ExpectedToFail(value = "nginx validates the decoded path", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "KI-28: nginx validates the decoded path",
+      withExceptions = AssertionError.class)
   void passesEveryCellIdThroughNginx(@TempDir Path directory) throws Exception {
     InetSocketAddress address = startNginx(directory);
 

@@ -427,7 +427,9 @@ class NewerStateTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "KI-1: A swap reads and writes the same keys as an update of both records",
+      withExceptions = AssertionError.class)
   void showsReplacedFieldOnNoOtherRecordAfterSwapAndRollback() {
     deploySalon(SalonWithoutPhones.class)
         .callMethod(SalonWithoutPhones::editMap, new MapRequest(MapEdit.REFUSED_SWAP_REBUILT));

@@ -287,7 +287,9 @@ class UnscannedStateTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = NewerStateException.class)
+  @ExpectedToFail(
+      value = "KI-4: A field that was removed without @Replaces counts as newer",
+      withExceptions = NewerStateException.class)
   void copiesRecordWhoseFieldWasRemovedWithoutReplaces() {
     original.setAmount("balance", "Balance");
     fleet.deployVersion(Changed.class);

@@ -32,7 +32,8 @@ final class RetryBacklogTest {
 
   @Test
   @ExpectedToFail(
-      value = "A new request is as likely to be admitted as one that has been refused for seconds",
+      value =
+          "KI-17: A new request is as likely to be admitted as one that has been refused for seconds",
       withExceptions = AssertionError.class)
   void servesBacklogWithinTenSecondsBesideNewRequests() {
     assertThat(countUnservedBacklog(2_000)).isZero();

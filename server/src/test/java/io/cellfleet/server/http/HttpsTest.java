@@ -155,7 +155,9 @@ final class HttpsTest extends HttpServerFixture {
 
   /** Until its 3 s have passed, each of them equals a client that is short of CPU time. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "KI-6: A stalled handshake keeps its connection until the timeout",
+      withExceptions = AssertionError.class)
   void servesClientBehindConnectionsThatStallAfterClientHello() throws Exception {
     SSLEngine engine = SSLContext.getDefault().createSSLEngine();
     engine.setUseClientMode(true);

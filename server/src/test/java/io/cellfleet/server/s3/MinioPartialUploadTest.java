@@ -26,7 +26,7 @@ final class MinioPartialUploadTest {
 
   @Test
   @ExpectedToFail(
-      value = "MinIO locks the key for its idle timeout of 30 s",
+      value = "KI-30: MinIO locks the key for its idle timeout of 30 s",
       withExceptions = AssertionError.class)
   void sealsSlotWithinTenSecondsWithDefaultSettings() throws IOException {
     assertThat(sealInterruptedSlot(Map.of(), Duration.ofSeconds(10)))

@@ -1,5 +1,6 @@
 package io.cellfleet.core.cell.wakeup;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.cellfleet.core.testing.TestFleet.buildCommand;
 import static io.cellfleet.core.testing.TestFleet.buildQuery;
 import static io.cellfleet.core.testing.TestFleet.buildWrite;
@@ -11,6 +12,7 @@ import io.cellfleet.core.FleetNode;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.spi.ExecutionResult;
@@ -34,6 +36,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Alarms whose first attempts fail for a reason that a plain retry would meet again. */
 class BlockedAlarmTest {
@@ -177,16 +180,7 @@ class BlockedAlarmTest {
 
   @Test
   void firesAlarmAndDeliversMessageBesideMessagesForSlowReceiver() {
-    FleetNode node =
-        environment.startNode(
-            1L << 30,
-            (request, state) ->
-                request.getId().equals("slow")
-                    ? environment
-                        .scope
-                        .sleep(Duration.ofMillis(100))
-                        .thenApply(_ -> new ExecutionResult.Returned(ByteString.EMPTY, Map.of()))
-                    : environment.loop.compute(() -> runMethod(request, state)));
+    FleetNode node = startNodeWithSlowReceiver();
     for (int index = 0; index < 40; index++) {
       var _ = node.handleClientRequest(buildMessages("cell" + index, 5, "slow").build());
     }
@@ -197,6 +191,49 @@ class BlockedAlarmTest {
     fleet.runSeconds(3);
 
     assertThat(firedNames).containsExactlyInAnyOrder("alarm0", "message");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-11: At most 256 senders wait for a slow receiver in the background",
+      withExceptions = AssertionError.class)
+  void deliversMessagesOfManySendersThatAlsoWaitForSlowReceiver() {
+    assertDeliveryBesideSlowReceiver(400);
+  }
+
+  @Test
+  void deliversMessagesOfFewSendersThatAlsoWaitForSlowReceiver() {
+    assertDeliveryBesideSlowReceiver(100);
+  }
+
+  private void assertDeliveryBesideSlowReceiver(int senderCount) {
+    FleetNode node = startNodeWithSlowReceiver();
+    for (int index = 0; index < senderCount; index++) {
+      var _ = node.handleClientRequest(buildMessages("cell" + index, 1, "slow").build());
+    }
+    fleet.runSeconds(2);
+
+    List<CompletableFuture<CellResponse>> responses =
+        IntStream.range(0, senderCount)
+            .mapToObj(index ->
+                node.handleClientRequest(buildMessages("cell" + index, 1, "fast" + index).build()))
+            .toList();
+    responses.forEach(response -> checkState(environment.loop.awaitResult(response).hasReply()));
+    fleet.runSeconds(3);
+
+    assertThat(firedNames).hasSize(senderCount);
+  }
+
+  private FleetNode startNodeWithSlowReceiver() {
+    return environment.startNode(
+        1L << 30,
+        (request, state) ->
+            request.getId().equals("slow")
+                ? environment
+                    .scope
+                    .sleep(Duration.ofMillis(100))
+                    .thenApply(_ -> new ExecutionResult.Returned(ByteString.EMPTY, Map.of()))
+                : environment.loop.compute(() -> runMethod(request, state)));
   }
 
   private static CellRequest.Builder buildMessages(String id, int count, String receiverId) {

@@ -120,7 +120,9 @@ class TaskDispatcherTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "KI-10: The date of the next attempt is stored from the wrong Date",
+      withExceptions = AssertionError.class)
   void retriesTaskAfterStoreDateOfSingleNodeWasAhead() {
     fleet.taskExecutor = new FixedResultExecutor(TaskResult.newBuilder().setError("down").build());
     fleet.environment.store.dateOffsetSeconds += 7_200;

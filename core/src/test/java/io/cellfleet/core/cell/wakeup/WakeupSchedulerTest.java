@@ -154,7 +154,7 @@ class WakeupSchedulerTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Each outbox has a limit", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "KI-27: Each outbox has a limit", withExceptions = AssertionError.class)
   void keepsDeliveringInCycleThatMultipliesMessages() {
     sendCommand("doubleMessage", Duration.ofSeconds(30));
     long deliveredCount = node.getReport().counters().get("messages_delivered");
@@ -167,7 +167,7 @@ class WakeupSchedulerTest {
 
   @Test
   @ExpectedToFail(
-      value = "A cell runs one command at a time",
+      value = "KI-26: A cell runs one command at a time",
       withExceptions = AssertionError.class)
   void answersCommandWhileHandlerOfItsCellLoops() {
     sendCommand("setLoopingAlarm", Duration.ofSeconds(1));

@@ -56,7 +56,9 @@ class SynchronizedBucketTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Assumption A-4: The two buckets behave as one during the join",
+      withExceptions = AssertionError.class)
   void nodeOnCopyGetsNoShardIfSynchronizationIsInstantaneous() {
     checkFleetsStaySeparate(Duration.ZERO, Duration.ZERO);
   }

@@ -190,7 +190,8 @@ class RegressionDetectorTest {
 
   @Test
   @ExpectedToFail(
-      value = "A cell with an invalid argument counts as one for which the method did not fail",
+      value =
+          "KI-15: A cell with an invalid argument counts as one for which the method did not fail",
       withExceptions = AssertionError.class)
   void acceptsUnchangedFailureRateWhileClientsSendNewField() {
     CellResponse.Builder error = CellResponse.newBuilder();

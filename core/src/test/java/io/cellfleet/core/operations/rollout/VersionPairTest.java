@@ -84,7 +84,7 @@ class VersionPairTest {
 
   @Test
   @ExpectedToFail(
-      value = "The gate does not know which version has sent a message",
+      value = "KI-14: The gate does not know which version has sent a message",
       withExceptions = AssertionError.class)
   void reportsHandlerThatFailsInBothVersionsSinceCandidateStarted() {
     assertThat(findHandlerRegressions(/* failsInBaseline= */ true)).hasSize(1);

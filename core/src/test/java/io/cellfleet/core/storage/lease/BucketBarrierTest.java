@@ -82,7 +82,9 @@ class BucketBarrierTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Assumption A-3: The restored lease looks live",
+      withExceptions = AssertionError.class)
   void confirmsNoReadIfRecoveredLeaseIsPutBackBeforeItsExpiry() {
     assertConfirmsUnlessRecovered(true, 0);
   }

@@ -17,7 +17,7 @@ class LeaseVersionCountTest {
 
   @Test
   @ExpectedToFail(
-      value = "An incarnation renews one key for its whole life",
+      value = "KI-29: An incarnation renews one key for its whole life",
       withExceptions = AssertionError.class)
   void boundsVersionsOfEachKey() {
     var fleet = new TestFleet();

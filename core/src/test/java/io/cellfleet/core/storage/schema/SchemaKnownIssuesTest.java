@@ -10,7 +10,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Histories with rollbacks and restarts. The README lists the one that is expected to fail. */
+/**
+ * Histories with rollbacks and restarts. docs/known-issues.md lists the one that is expected to
+ * fail.
+ */
 class SchemaKnownIssuesTest {
   private static final SchemaMember CELL = SchemaMember.newBuilder().setPath("cart").build();
   private static final SchemaMember STATE =
@@ -60,7 +63,9 @@ class SchemaKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = IncompatibleSchemaException.class)
+  @ExpectedToFail(
+      value = "KI-12: An earlier release recorded one fingerprint for both versions",
+      withExceptions = IncompatibleSchemaException.class)
   void acceptsRollbackToVersionThatDiffersOnlyInIndirectlyOpenedState() {
     // Release 0.2.0 saw only the cell type in both versions.
     long partialFingerprint = SchemaHistory.computeFingerprint(buildSchema(CELL).build());
