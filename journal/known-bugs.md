@@ -4,7 +4,7 @@
 [idempotency keys](idempotency-keys.md), [schema enforcement](schema-enforcement.md) and the [vote on the `Date`](date-vote.md).
 
 This table is model-labelled. Its 75 rows were collected from the journal, the manual, the tests and the history at 83c3b02. The README's
-[known issues](../README.md#known-issues) list the open and unfixable ones that users can meet. The tests of **open** and **impossible**
+[known issues](../docs/known-issues.md) list the open and unfixable ones that users can meet. The tests of **open** and **impossible**
 rows are expected to fail. "Not yet reproduced" means that nobody has run the case on the current code, so the earlier result stands.
 
 | Id | Bug | Verdict |
