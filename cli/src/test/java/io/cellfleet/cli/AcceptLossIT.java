@@ -157,6 +157,29 @@ class AcceptLossIT {
     checkRepairedBucket();
   }
 
+  /** The second object is damaged only after its shard has been claimed, and so is not needed. */
+  @Test
+  void takesEveryLargeChangeThatDoctorNames() throws Exception {
+    List<String> lostIds = listCells(readLeaf("c0"));
+    String claimedId = Iterables.find(CELL_IDS, id -> !lostIds.contains(id));
+    String incarnation = readLeaf("c0").getOwner();
+    addNotes(List.of("c0"), "lost".repeat(10_000));
+    addNotes(List.of(claimedId), "kept".repeat(10_000));
+    fleet.killNodes();
+    String neededKey = findLargeChange(incarnation, "lostlost");
+    String unneededKey = findLargeChange(incarnation, "keptkept");
+    corruptObject(neededKey);
+    fleet.restartNode("n0", "v1");
+    await().atMost(TIMEOUT).until(() -> readNotes(claimedId).statusCode() == 200);
+    corruptObject(unneededKey);
+    assertThat(fleet.runCommand("doctor").stdout()).contains(neededKey, unneededKey);
+
+    Map<String, JsonNode> affected = acceptLoss(List.of(neededKey, unneededKey));
+
+    assertThat(affected).containsOnlyKeys("c0");
+    checkCells(affected);
+  }
+
   @Test
   void rebuildsOwnershipRecordsAndDeletesVersionMarkOfRunningFleet() throws Exception {
     addNotes(CELL_IDS, "later");
@@ -193,6 +216,15 @@ class AcceptLossIT {
       }
       fleet.startNodes();
     }
+  }
+
+  private String findLargeChange(String incarnation, String text) throws Exception {
+    for (String key : listKeys("records/" + incarnation)) {
+      if (ByteString.copyFrom(bucket.readObject(prefix + key)).toStringUtf8().contains(text)) {
+        return key;
+      }
+    }
+    throw new AssertionError("No object of incarnation=%s has %s".formatted(incarnation, text));
   }
 
   private Lease readOwnerLease() throws Exception {

@@ -7,6 +7,7 @@ import io.cellfleet.cli.inspection.ShardTree;
 import io.cellfleet.core.cluster.membership.Releases;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
+import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.Segment;
 import io.cellfleet.core.proto.VersionMark;
@@ -76,7 +77,7 @@ final class LossAcceptance {
     List<String> unconfirmedKeys = lost.listUnconfirmedKeys();
     if (!unconfirmedKeys.isEmpty()) {
       throw new CommandException(
-          "key=%s is intact, or no cell depends on it; nothing was changed"
+          "key=%s is intact, or no cell depends on it; nothing was changed, so repeat the command without it"
               .formatted(String.join(", ", unconfirmedKeys)));
     }
   }
@@ -151,9 +152,13 @@ final class LossAcceptance {
   private void previewShards(
       RecordSalvager owners, BiConsumer<ShardId, List<CellSalvage.Loss>> lossHandler) {
     Map<String, String> keysByOwner = findKeysByIncarnation();
-    keysByOwner.keySet().stream()
-        .filter(incarnation -> owners.readRecords(incarnation).salvaged())
-        .forEach(blockedIncarnations::add);
+    for (String incarnation : keysByOwner.keySet()) {
+      OwnerRecords records = owners.readRecords(incarnation);
+      confirmLargeChanges(records);
+      if (records.salvaged()) {
+        blockedIncarnations.add(incarnation);
+      }
+    }
     var tree = new ShardTree(store.connection(), this::handleDamagedRecord);
     List<Map.Entry<ShardId, String>> candidates =
         tree.listAssignments(ShardId.ROOT.getHashRange()).stream()
@@ -186,6 +191,15 @@ final class LossAcceptance {
     }
     var rewriter = new ShardRewriter(store, lost, owners, /* preview= */ true, lossHandler);
     lostRecords.forEach(shard -> retryPreview(() -> rewriter.rebuildRecord(shard)));
+  }
+
+  /** {@code doctor} also names a damaged large change that its shard no longer needs. */
+  private void confirmLargeChanges(OwnerRecords owner) {
+    for (LogRecord record : owner.records()) {
+      if (lost.isAccepted(record.getReference().getKey())) {
+        var _ = lost.readUnlessLost(() -> store.readChange(record));
+      }
+    }
   }
 
   /** Returns the ended incarnations that may need a lost key, each with one such key. */

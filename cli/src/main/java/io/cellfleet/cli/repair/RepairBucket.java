@@ -6,7 +6,9 @@ import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.inspection.BucketConnection;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.config.Tuning;
+import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.storage.bucket.Bucket;
@@ -59,6 +61,11 @@ record RepairBucket(
   Versioned<Lease> readLease(String incarnation) {
     return await(
         () -> leases.verifyVersion(incarnation, leases.readLease(incarnation, PRIORITY), PRIORITY));
+  }
+
+  /** Reads the large change that {@code record} references. */
+  CellChange readChange(LogRecord record) {
+    return await(() -> layers.resolveReferences(List.of(record), PRIORITY)).getFirst().getChange();
   }
 
   List<String> listIncarnations() {

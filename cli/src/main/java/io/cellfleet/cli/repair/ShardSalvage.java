@@ -149,10 +149,7 @@ final class ShardSalvage {
   private List<CellChange> resolveChange(LogRecord record) {
     return !record.hasReference()
         ? List.of(record.getChange())
-        : lost.readUnlessLost(() ->
-                store.await(() -> store.layers().resolveReferences(List.of(record), PRIORITY)))
-            .map(resolved -> List.of(resolved.getFirst().getChange()))
-            .orElse(List.of());
+        : lost.readUnlessLost(() -> store.readChange(record)).stream().toList();
   }
 
   private boolean isIntact(Layer layer) {
