@@ -3,6 +3,7 @@ package io.cellfleet.simulator.scale;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +33,7 @@ class ScaleRunTest {
 
   @Test
   void givesEqualFiguresWithAnyNumberOfThreads() {
-    assertThat(formWithThreads(3)).isEqualTo(formWithThreads(1));
+    assertThat(deployWithThreads(3)).isEqualTo(deployWithThreads(1));
   }
 
   @Test
@@ -64,17 +65,19 @@ class ScaleRunTest {
             .mapToLong(steady.storeWrites::getSum)
             .sum();
     return Maps.transformValues(
-        Map.<String, Number>of(
-            "steady writes", (steady.storeWrites.getSum() - logWriteCount) / steady.seconds,
-            "steady reads", steady.storeReads.getSum() / steady.seconds,
-            "steady calls", steady.peerCalls.getSum() / steady.seconds,
-            "lease reads of a start", start.storeReads.getSum("GET:leases"),
-            "shard listings of a start", start.storeWrites.getSum("LIST:shards") + nodeCount,
-            "lease reads of a deploy", deploy.storeReads.getSum("GET:leases"),
-            "lease reads of a restart", restart.storeReads.getSum("GET:leases"),
-            "record reads of a restart", restart.storeReads.getSum("GET:shards"),
-            "reads of a crash", crash.storeReads.getSum(),
-            "statuses of a crash", crash.peerCalls.getSum("STATUS")),
+        ImmutableMap.<String, Number>builder()
+            .put("steady writes", (steady.storeWrites.getSum() - logWriteCount) / steady.seconds)
+            .put("steady log writes", logWriteCount / steady.seconds)
+            .put("steady reads", steady.storeReads.getSum() / steady.seconds)
+            .put("steady calls", steady.peerCalls.getSum() / steady.seconds)
+            .put("lease reads of a start", start.storeReads.getSum("GET:leases"))
+            .put("shard listings of a start", start.storeWrites.getSum("LIST:shards") + nodeCount)
+            .put("lease reads of a deploy", deploy.storeReads.getSum("GET:leases"))
+            .put("lease reads of a restart", restart.storeReads.getSum("GET:leases"))
+            .put("record reads of a restart", restart.storeReads.getSum("GET:shards"))
+            .put("reads of a crash", crash.storeReads.getSum())
+            .put("statuses of a crash", crash.peerCalls.getSum("STATUS"))
+            .buildOrThrow(),
         total -> total.doubleValue() / nodeCount);
   }
 
@@ -96,12 +99,18 @@ class ScaleRunTest {
   }
 
   /** A broadcast to this many nodes runs them in parallel. */
-  private static String formWithThreads(int threadCount) {
-    var run = new ScaleRun(createOptions(40, /* shardDepth= */ 9));
+  private static String deployWithThreads(int threadCount) {
+    ScaleOptions options = createOptions(40, /* shardDepth= */ 9);
+    options.deployNodeCount = 4;
+    options.maxUnavailable = 4;
+    var run = new ScaleRun(options);
     try (var pool = new ForkJoinPool(threadCount)) {
-      return CompletableFuture.supplyAsync(() -> runPhase(run, ScaleRun.Phase.FORM), pool)
-          .join()
-          .formatReport();
+      return CompletableFuture.supplyAsync(
+              () ->
+                  runPhase(run, ScaleRun.Phase.FORM).formatReport()
+                      + runPhase(run, ScaleRun.Phase.DEPLOY).formatReport(),
+              pool)
+          .join();
     }
   }
 }
