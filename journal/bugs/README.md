@@ -4,6 +4,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 ## Damaged and replaced objects
 
+- [`accept-loss` refused keys that `doctor` had printed](damage/accept-loss-refuses-listed-key.md)
 - [A sweep reported records as missing that another node had just deleted](damage/concurrent-sweeps.md)
 - [A dead peer's damaged lease isolated the survivor](damage/damaged-peer-lease.md)
 - [Deleted or rolled-back objects gave older state](damage/deleted-log-tail.md)
