@@ -47,6 +47,13 @@ record ProbeClient(HttpClient http, HistoryWriter history) {
       return body.path("code").asString("");
     }
 
+    /** At its descriptor limit, this process cannot create the socket, so no node is involved. */
+    FailureKind getFailureKind() {
+      return getCode().endsWith("Too many open files")
+          ? FailureKind.NOT_SENT
+          : FailureKind.CONNECTION_LOST;
+    }
+
     boolean isRetryable() {
       return status == 0 || body.path("retryable").asBoolean(false);
     }
@@ -175,7 +182,7 @@ record ProbeClient(HttpClient http, HistoryWriter history) {
             startUs,
             history.getTimeUs(),
             response.status(),
-            response.status() == 0 ? FailureKind.CONNECTION_LOST : null,
+            response.status() == 0 ? response.getFailureKind() : null,
             reply == null ? response.getCode() : null,
             reply);
     String key = isWrite ? UUID.randomUUID().toString() : null;
