@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -45,6 +46,8 @@ class CorruptionScenarios extends FleetScenario {
     TRUNCATE,
     FLIP_BIT
   }
+
+  private static final Pattern FENCE_LINE = Pattern.compile("Fenced \\w+/(\\w+)");
 
   private final NavigableMap<String, byte[]> snapshot = new TreeMap<>();
 
@@ -108,6 +111,11 @@ class CorruptionScenarios extends FleetScenario {
             "--bucket=s3://cellfleet",
             "--endpoint=http://127.0.0.1:" + bucket.getPort(),
             key);
+    List<String> fencedIncarnations =
+        FENCE_LINE.matcher(output).results().map(match -> match.group(1)).toList();
+    permitFencingOfIncarnations(fencedIncarnations);
+    results.expectAtMost(
+        "nodes that accept-loss fenced", fencedIncarnations.size(), getMaxFenceCount(key));
     Multiset<String> outcomes =
         ConcurrentHashMultiset.create(
             runConcurrently(
@@ -117,6 +125,14 @@ class CorruptionScenarios extends FleetScenario {
         "after accept-loss",
         outcomes,
         Set.of("latest", "named", "only in the lost object").containsAll(outcomes));
+  }
+
+  /** The runbook states these effects on a running fleet. */
+  private int getMaxFenceCount(String key) {
+    if (key.startsWith("shards/")) {
+      return settings.nodeCount;
+    }
+    return key.startsWith("layers/") ? 1 : 0;
   }
 
   private String classifyRepairedCell(int cellIndex, String output, Response expected)

@@ -95,6 +95,7 @@ abstract class FleetScenario {
   private final long seed =
       Long.getLong("faults.seed", ThreadLocalRandom.current().nextLong(1L << 48));
   private final Set<NodeMonitor> faultyNodes = new HashSet<>();
+  private final Set<String> fencedIncarnations = new HashSet<>();
   private final Partition partition = new Partition(0, 1);
   private final Instant startTime = Instant.now();
   private Workload workload;
@@ -188,6 +189,11 @@ abstract class FleetScenario {
 
   void permitFencing(List<NodeMonitor> nodes) {
     faultyNodes.addAll(nodes);
+  }
+
+  /** Unlike {@link #permitFencing}, this does not cover a later lease of the same node. */
+  void permitFencingOfIncarnations(List<String> incarnations) {
+    fencedIncarnations.addAll(incarnations);
   }
 
   List<NodeMonitor> listOtherNodes(List<NodeMonitor> excluded) {
@@ -418,6 +424,7 @@ abstract class FleetScenario {
                     event.node(), event.timeUs() - 1, EventType.STARTED, EventType.INCARNATION)
                 .stream())
         .filter(previous -> previous.type() == EventType.INCARNATION)
+        .filter(previous -> !fencedIncarnations.contains(previous.detail()))
         .count();
   }
 }
