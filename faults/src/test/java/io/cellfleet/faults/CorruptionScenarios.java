@@ -79,8 +79,9 @@ class CorruptionScenarios extends FleetScenario {
       try {
         damageObject(key, damage);
         ScenarioRunner.restartNodes(fleet, fleet.getNodes());
-        if (checkCells(damage, key, expected) && !key.matches("(leases|members)/.*")) {
-          acceptLoss(key, expected);
+        List<String> outcomes = checkCells(damage, key, expected);
+        if (outcomes.contains("error") && !key.matches("(leases|members)/.*")) {
+          acceptLoss(key, expected, outcomes);
         }
       } finally {
         fleet.getProcesses().killNodes(fleet.getNodes());
@@ -89,21 +90,23 @@ class CorruptionScenarios extends FleetScenario {
     }
   }
 
-  /** Returns whether any cell has failed. */
-  private boolean checkCells(Damage damage, String key, List<Response> expected) throws Exception {
-    Multiset<String> outcomes =
-        ConcurrentHashMultiset.create(
-            runConcurrently(
-                expected.size(), index -> classifyCell(index, key, expected.get(index))));
+  /** Returns the outcome of each cell, by index. */
+  private List<String> checkCells(Damage damage, String key, List<Response> expected)
+      throws Exception {
+    List<String> outcomes =
+        runConcurrently(expected.size(), index -> classifyCell(index, key, expected.get(index)));
     Set<String> permitted = Set.of("latest", "error");
     // Every owner may have records in a segment of the one shared log.
     boolean isContained = outcomes.contains("latest") || key.startsWith("logs/");
     results.recordCheck(
-        damage + " " + key, outcomes, permitted.containsAll(outcomes) && isContained);
-    return outcomes.contains("error");
+        damage + " " + key,
+        ConcurrentHashMultiset.create(outcomes),
+        permitted.containsAll(outcomes) && isContained);
+    return outcomes;
   }
 
-  private void acceptLoss(String key, List<Response> expected) throws Exception {
+  private void acceptLoss(String key, List<Response> expected, List<String> earlierOutcomes)
+      throws Exception {
     String output =
         Host.runCommand(
             Host.LAUNCHER.toString(),
@@ -120,7 +123,12 @@ class CorruptionScenarios extends FleetScenario {
         ConcurrentHashMultiset.create(
             runConcurrently(
                 expected.size(),
-                index -> classifyRepairedCell(index, output, expected.get(index))));
+                index ->
+                    classifyRepairedCell(
+                        index,
+                        output,
+                        expected.get(index),
+                        earlierOutcomes.get(index).equals("error"))));
     results.recordCheck(
         "after accept-loss",
         outcomes,
@@ -135,21 +143,29 @@ class CorruptionScenarios extends FleetScenario {
     return key.startsWith("layers/") ? 1 : 0;
   }
 
-  private String classifyRepairedCell(int cellIndex, String output, Response expected)
+  /** A cell that has not failed has taken one more write than {@code expected} shows. */
+  private String classifyRepairedCell(
+      int cellIndex, String output, Response expected, boolean hasFailed)
       throws InterruptedException {
     String cell = ProbeClient.getCell(cellIndex);
     Polling.waitUntil(
         cell + " is served",
         Duration.ofMinutes(1),
         () -> sendRequest(cell + "/getStock", "").status() == 200);
-    long version = sendRequest(cell + "/getStock", "").version();
+    Response read = sendRequest(cell + "/getStock", "");
+    long version = read.version();
     if (output.contains(cell + " ")) {
       return version > expected.version() + 1 ? "named" : "version reused";
+    }
+    if (!hasFailed) {
+      return version == expected.version() + 1 ? "latest" : "unnamed loss";
     }
     if (version == 0) {
       return "only in the lost object";
     }
-    return version >= expected.version() ? "latest" : "unnamed loss";
+    return version == expected.version() && read.body().equals(expected.body())
+        ? "latest"
+        : "unnamed loss";
   }
 
   private String classifyCell(int cellIndex, String key, Response expected)
