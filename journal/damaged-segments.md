@@ -56,6 +56,7 @@ one segment or a run of them in a busy log. `LogMarkTest`'s changed case is as s
 | Afterwards, deleting only a segment whose batches the proxy had seen in other objects | 16 | 0 | 0 |
 
 The buckets were not kept, so the causes of those four failures are unconfirmed. The floor could explain the first row, and a batch without a second copy either row. The last row's condition excluded no segment, so it does not confirm that.
+A [later check](release-check.md#findings) reproduced such a failure, and its segment was the only copy of six batches.
 
 - Newest segments that are deleted together with a put-back of the marks leave no trace, as in 60a4fa4. A further damage that the repair handles no longer exposes that by chance.
 - While a shared log could not be repaired, each recovery of its writer took the highest seal for its end, and added 80 more. In virtual time, 310 objects became 2,600 within six minutes. A lease that is already fenced now gets the general procedure, which adds none.

@@ -73,4 +73,4 @@ requests, and killed, paused or disconnected a participant. The steps were segme
 The five runs without a violation had 587 committed transfers. Each had its preparation, and the later record named its successor. No target answered before that commit, and no source answered a request
 that began after it.
 
-In one of the runs with `data_corrupt`, a fenced node whose monotonic clock had stopped during a pause answered one `/readyz` with 200, 2.2 s after its fence. The cause was not isolated.
+In one of the runs with `data_corrupt`, a fenced node whose monotonic clock had stopped during a pause answered one `/readyz` with 200, 2.2 s after its fence. A [later check](release-check.md#findings) found the cause.
