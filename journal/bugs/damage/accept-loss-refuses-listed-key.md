@@ -1,12 +1,10 @@
 # `accept-loss` refused keys that `doctor` had printed
 
-**Found by** a model that followed the runbook on three nodes under load, before the command was released.
+**Found by** a model that followed the runbook on three nodes under load, before the command was released. Each time, all nodes were killed, and objects were damaged at random.
 
-**How it showed.** All nodes were killed, and 12 objects under `records/` were damaged. `doctor` named 11. Given those, `accept-loss` exited with "is intact, or no cell depends on it" for two, however often both were repeated.
-Without those two keys it repaired the fleet.
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| With 12 objects under `records/` damaged, two of `doctor`'s keys were "intact, or no cell depends on it", in two runs | Beside a damaged roll-up, `doctor` read the large changes up to the lease's base sequence too. Their owner deletes those, so it could report an object as missing without any damage | It skips them | `BucketReaderTest.reportsNoLargeChangeThatItsOwnerHasReleased` |
+| Only by reading | `doctor` verifies every later large change, and the command confirmed only those that a shard still needed | A damaged large change counts if the failed node's records reference it | `AcceptLossIT.takesEveryLargeChangeThatDoctorNames` |
 
-**Cause.** `doctor` verifies every large change that a failed node's records reference. The command confirmed only those that a shard still needed, and a checkpoint or a claim had covered these.
-
-**Fix.** A damaged large change counts if the failed node's records reference it. The refusal of other keys says to repeat the command without them.
-
-**Test.** `AcceptLossIT.takesEveryLargeChangeThatDoctorNames`.
+**Wrong guess.** The second cause was first taken for the observed one. The next run showed the same refusal.

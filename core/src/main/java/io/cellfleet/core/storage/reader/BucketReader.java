@@ -327,15 +327,23 @@ public final class BucketReader {
                         readLog(log)
                             .thenApply(content -> content.listRecords(owner.getIncarnation()))))
             .toList(),
-        this::findDamage);
+        read -> findDamage(read, owner.getBaseSequence()));
   }
 
   private CompletableFuture<List<CorruptObjectException>> findDamage(
       CompletableFuture<List<LogRecord>> read) {
+    return findDamage(read, /* baseSequence= */ -1);
+  }
+
+  /** The owner deletes the large changes up to {@code baseSequence}, so those are not read. */
+  private CompletableFuture<List<CorruptObjectException>> findDamage(
+      CompletableFuture<List<LogRecord>> read, long baseSequence) {
     return CorruptObjectException.recoverWith(
         read.thenCompose(records ->
             Futures.flatMapAll(
-                records.stream().filter(LogRecord::hasReference).toList(),
+                records.stream()
+                    .filter(record -> record.hasReference() && record.getSequence() > baseSequence)
+                    .toList(),
                 record -> findDamage(layers.readAll(record.getReference(), PRIORITY)))),
         corruption -> completedFuture(List.of(corruption)));
   }

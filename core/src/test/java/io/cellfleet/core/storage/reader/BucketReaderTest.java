@@ -5,14 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.FleetNode;
+import io.cellfleet.core.base.config.Tuning;
+import io.cellfleet.core.proto.BlockHandle;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.Layer;
+import io.cellfleet.core.proto.Lease;
+import io.cellfleet.core.proto.LogRecord;
+import io.cellfleet.core.proto.RollUp;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.core.storage.bucket.Bucket;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BucketReaderTest {
@@ -55,6 +66,42 @@ class BucketReaderTest {
     assertThat(state.version()).isEqualTo(12);
     assertThat(state.data().get(ByteString.copyFromUtf8("write")).byteAt(0)).isEqualTo((byte) 11);
     assertThat(fetchedBytes).isLessThan(13L * VALUE_BYTES);
+  }
+
+  /** A roll-up stays in its lease until checkpoints cover its last record. */
+  @Test
+  void reportsNoLargeChangeThatItsOwnerHasReleased() {
+    Bucket bucket = environment.createBucket();
+    Layer rollUp =
+        environment.loop.awaitResult(
+            new LayerStore(environment.scope, bucket, Tuning.DEFAULT.blockBytes())
+                .writeUnindexed(
+                    "records/owner/roll-up",
+                    List.of(
+                        buildReference(1, "records/owner/released"),
+                        buildReference(2, "records/owner/lost")),
+                    Priority.CHECKPOINT));
+    Lease owner =
+        Lease.newBuilder()
+            .setBaseSequence(1)
+            .addRollUps(RollUp.newBuilder().setLayer(rollUp).setLastSequence(2))
+            .build();
+
+    assertThat(
+            environment.loop.awaitResult(
+                new BucketReader(environment.scope, bucket).findDamagedRecords(owner)))
+        .extracting(CorruptObjectException::getKey)
+        .containsExactly("records/owner/lost");
+  }
+
+  private static LogRecord buildReference(long sequence, String key) {
+    return LogRecord.newBuilder()
+        .setSequence(sequence)
+        .setReference(
+            Layer.newBuilder()
+                .setKey(key)
+                .addBlocks(BlockHandle.newBuilder().setLength(VALUE_BYTES)))
+        .build();
   }
 
   private void writeValue(FleetNode node, String id, int firstByte) {
