@@ -60,6 +60,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 ## History
 
+- [Consumers that did not read their pages could fill a node's memory](history/unsent-pages.md)
 - [A slow chunk gave later changes an earlier time](history/late-epoch.md)
 - [One node's wrong `Date` moved the history's clock for the whole fleet](history/epoch-ahead.md)
 - [Parts of the history outlived their retention](history/late-erasure.md)

@@ -215,6 +215,7 @@ public final class NodeServer implements AutoCloseable {
                     browsers.cors(),
                     config.tenants(),
                     streams,
+                    resultBudget,
                     tracer)),
             config.apiToken(),
             browsers);

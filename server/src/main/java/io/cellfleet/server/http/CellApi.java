@@ -5,6 +5,7 @@ import io.cellfleet.core.Node;
 import io.cellfleet.core.base.tenant.Tenants;
 import io.cellfleet.core.spi.Scheduler;
 import io.cellfleet.executor.Application;
+import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.trace.RequestTracer;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -46,6 +47,7 @@ public final class CellApi implements HttpApi {
       CorsPolicy cors,
       Tenants tenants,
       EventStreams streams,
+      ResultBudget resultBudget,
       RequestTracer tracer) {
     this.node = node;
     this.openApiJson = Suppliers.memoize(() -> OpenApiDocument.encodeDocument(application));
@@ -53,7 +55,7 @@ public final class CellApi implements HttpApi {
     this.token = token;
     this.corsOrigins = cors.listOrigins();
     this.routes = new RoutesEndpoint(node);
-    this.history = new HistoryEndpoint(node, scheduler);
+    this.history = new HistoryEndpoint(node, scheduler, resultBudget);
     this.methods =
         new MethodRouter(
             node,

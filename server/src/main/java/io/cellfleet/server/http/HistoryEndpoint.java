@@ -9,11 +9,14 @@ import io.cellfleet.core.Node;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.cell.execution.CellErrors;
 import io.cellfleet.core.operations.history.ChangeFeed;
+import io.cellfleet.core.operations.history.FeedPage;
 import io.cellfleet.core.operations.history.FeedPosition;
 import io.cellfleet.core.operations.history.HistoryException;
 import io.cellfleet.core.spi.Scheduler;
+import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.executor.Names;
+import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.executor.codec.PercentEncoding;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -56,6 +59,11 @@ final class HistoryEndpoint {
           "too_many_feeds",
           "This node already serves %d requests for the change feed"
               .formatted(MAX_CONCURRENT_READS));
+  private static final Problem NO_MEMORY =
+      new Problem(
+          HttpResponseStatus.TOO_MANY_REQUESTS,
+          "too_many_feeds",
+          "The page does not fit beside the large responses that this node is still sending");
   private static final Problem STORE_TIMEOUT =
       new Problem(
           HttpResponseStatus.SERVICE_UNAVAILABLE,
@@ -64,11 +72,13 @@ final class HistoryEndpoint {
 
   private final Node node;
   private final Scheduler scheduler;
+  private final ResultBudget resultBudget;
   private int readCount;
 
-  HistoryEndpoint(Node node, Scheduler scheduler) {
+  HistoryEndpoint(Node node, Scheduler scheduler, ResultBudget resultBudget) {
     this.node = node;
     this.scheduler = scheduler;
+    this.resultBudget = resultBudget;
   }
 
   Route findFeedRoute(String query) {
@@ -163,8 +173,18 @@ final class HistoryEndpoint {
     readCount++;
     // A stopping node must not wait for long polls.
     return feed.readPage(position, () -> node.isReady() ? maxWait : Duration.ZERO)
-        .thenCompose(page -> scheduler.compute(() -> createJson(HistoryJson.encodePage(page))))
+        .thenCompose(this::encodePage)
         .whenComplete((_, _) -> readCount--);
+  }
+
+  /** {@code readCount} does not include the pages that wait for a slow consumer. */
+  CompletableFuture<FullHttpResponse> encodePage(FeedPage page) {
+    MemoryPool.Reservation reservation = resultBudget.tryReserve(page.countBytes());
+    return reservation == null
+        ? completedFuture(NO_MEMORY.toResponse())
+        : scheduler
+            .compute(() -> createJson(HistoryJson.encodePage(page)))
+            .whenComplete((_, _) -> reservation.close());
   }
 
   private static CompletableFuture<FullHttpResponse> serveRead(

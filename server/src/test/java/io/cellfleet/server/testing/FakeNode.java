@@ -33,6 +33,7 @@ import io.cellfleet.core.spi.Scheduler;
 import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.core.storage.restore.RestoreRecordStore;
 import io.cellfleet.executor.Application;
+import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.http.BearerToken;
 import io.cellfleet.server.http.CellApi;
 import io.cellfleet.server.http.CorsPolicy;
@@ -116,6 +117,7 @@ public final class FakeNode implements Node {
         CorsPolicy.NONE,
         new Tenants(TENANT_SEPARATOR),
         streams,
+        new ResultBudget(128 << 20),
         new RequestTracer(scheduler, JvmMonitor.NONE, (_, _) -> {}));
   }
 

@@ -10,4 +10,9 @@ import java.util.Optional;
  * @param completeTime present if the feed has caught up: with this page it has every change from
  *     before that time
  */
-public record FeedPage(String cursor, List<FeedChange> changes, Optional<Instant> completeTime) {}
+public record FeedPage(String cursor, List<FeedChange> changes, Optional<Instant> completeTime) {
+  /** Returns about the size of the changes in memory or as JSON. */
+  public long countBytes() {
+    return changes.stream().mapToLong(FeedChange::countBytes).sum();
+  }
+}
