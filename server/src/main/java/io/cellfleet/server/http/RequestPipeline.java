@@ -96,7 +96,8 @@ final class RequestPipeline {
     receiving.appendBody(chunk.content());
     if (chunk instanceof LastHttpContent) {
       receiving.finishBody();
-      if (receiving.getRoute() instanceof Route.Handler) {
+      if (receiving.getRoute() instanceof Route.Handler
+          || receiving.getRoute() instanceof EventStreamRoute) {
         receiving.receivedNanos = group.estimateArrivalNanos(channel, isFirstRead);
       }
       receiving.awaitsContinue = false;

@@ -1,5 +1,6 @@
 package io.cellfleet.server.http;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -58,6 +59,18 @@ final class EventStreamTest extends EventStreamFixture {
         .matches("event: problem\nretry: \\d+\ndata: .*\"status\":500.*\"retryable\":false}");
     assertThat(client.isClosedByServer()).isTrue();
     awaitSubscriberCount(0);
+  }
+
+  @Test
+  void countsOnlyTimeSinceArrivalTowardDeadlineOfFirstEvent() throws IOException {
+    long startNanos = System.nanoTime();
+
+    openStream(QUERY, ACCEPT_EVENTS);
+    awaitSubscriberCount(1);
+
+    // The arrival is an estimate, which can be early.
+    assertThat(node.latestWaitedNanos)
+        .isBetween(1L, System.nanoTime() - startNanos + SECONDS.toNanos(5));
   }
 
   @Test

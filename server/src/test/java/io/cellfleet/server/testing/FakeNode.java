@@ -154,6 +154,7 @@ public final class FakeNode implements Node {
 
   @Override
   public Subscription subscribe(ClientRequest query, long waitedNanos, Subscriber subscriber) {
+    latestWaitedNanos = waitedNanos;
     clientRequests.add(query.request());
     subscribers.add(subscriber);
     if (firstResult != null) {
