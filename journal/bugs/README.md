@@ -79,6 +79,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Cells in use grew a node beyond its heap](memory/busy-cells-memory.md)
 - [A fenced node kept its old cells on the heap](memory/fenced-incarnation-memory.md)
 - [Heap growth delayed a recovery and a stop](memory/heap-growth-delay.md)
+- [A long drain got commands refused](memory/long-drain-backlog.md)
 - [One cell's idempotency records crashed its owner and each next owner](memory/idempotency-record-memory.md)
 - [One large change ended a node with a small heap and a full cache](memory/large-change-memory.md)
 - [A burst of commands with large results ended both nodes](memory/large-command-results.md)

@@ -127,6 +127,7 @@ final class CheckpointScheduler {
   private void startDueOperations() {
     if (releasingShards.getAsBoolean()) {
       splitter.abandonSplits();
+      shortenLog();
     }
     if (!enabled.getAsBoolean()) {
       return;
@@ -159,6 +160,20 @@ final class CheckpointScheduler {
         startOperation(shard, checkpointer::checkpointShard);
       }
     }
+  }
+
+  /**
+   * A checkpoint delays its shard's move, so a node that gives its shards up starts only those
+   * without which the log would soon exhaust the backlog's budget and get commands refused.
+   */
+  private void shortenLog() {
+    shards.listShards().stream()
+        .filter(shard -> !shard.isBusy() && shard.getUncheckpointedBytes() > 0)
+        .filter(shard ->
+            commitLog.countBytesFrom(shard.getFirstUncheckpointedSequence()) >= 2 * logTargetBytes)
+        .sorted(Comparator.comparingLong(Shard::getFirstUncheckpointedSequence))
+        .limit(MAX_CONCURRENT_OPERATIONS - runningCount)
+        .forEachOrdered(shard -> startOperation(shard, checkpointer::checkpointShard));
   }
 
   private boolean isSplitAllowed() {

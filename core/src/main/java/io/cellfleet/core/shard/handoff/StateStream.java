@@ -10,6 +10,7 @@ import io.cellfleet.core.cluster.membership.PeerClient;
 import io.cellfleet.core.proto.HandoffChunk;
 import io.cellfleet.core.proto.PeerRequest;
 import io.cellfleet.core.shard.memory.MemoryBudget;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -18,7 +19,15 @@ import java.util.concurrent.CompletableFuture;
  */
 final class StateStream {
   private static final long CHUNK_BYTES = 512 << 10;
-  private static final long MAX_IN_FLIGHT_BYTES = 2 << 20;
+
+  /**
+   * Fewer large shards move at once, so each keeps a share of its bytes in flight. Otherwise the
+   * round trip to a busy target would limit the drain.
+   */
+  private static final int IN_FLIGHT_DIVISOR = 10;
+
+  private static final long MIN_IN_FLIGHT_BYTES = 2 << 20;
+  private static final long MAX_IN_FLIGHT_BYTES = 8 << 20;
 
   private final TaskScope scope;
   private final MemoryBudget memory;
@@ -26,7 +35,6 @@ final class StateStream {
   private final Member target;
   private final long handoffId;
   private final long deadlineNanos;
-  private final WeightedSemaphore limiter = new WeightedSemaphore(MAX_IN_FLIGHT_BYTES);
   private boolean failed;
 
   StateStream(
@@ -48,15 +56,24 @@ final class StateStream {
   CompletableFuture<Boolean> sendSnapshot(ShardSnapshot snapshot) {
     return scope
         .compute(() -> snapshot.buildChunks(handoffId, CHUNK_BYTES))
-        .thenCompose(chunks ->
-            Futures.runAll(
-                chunks,
-                chunk -> {
-                  int bytes = chunk.getSerializedSize();
-                  return limiter.submit(
-                      bytes, () -> memory.runBufferedFirst(bytes, () -> sendChunk(chunk)));
-                }))
+        .thenCompose(this::sendChunks)
         .thenApply(_ -> !failed);
+  }
+
+  private CompletableFuture<Void> sendChunks(List<HandoffChunk> chunks) {
+    var limiter =
+        new WeightedSemaphore(
+            Math.clamp(
+                chunks.size() * CHUNK_BYTES / IN_FLIGHT_DIVISOR,
+                MIN_IN_FLIGHT_BYTES,
+                MAX_IN_FLIGHT_BYTES));
+    return Futures.runAll(
+        chunks,
+        chunk -> {
+          int bytes = chunk.getSerializedSize();
+          return limiter.submit(
+              bytes, () -> memory.runBufferedFirst(bytes, () -> sendChunk(chunk)));
+        });
   }
 
   private CompletableFuture<Void> sendChunk(HandoffChunk chunk) {
