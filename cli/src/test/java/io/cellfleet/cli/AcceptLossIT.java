@@ -157,6 +157,23 @@ class AcceptLossIT {
     checkRepairedBucket();
   }
 
+  /** Normally a mark holds the records of the newest segment, so its log can be repaired. */
+  @Test
+  void givesUpRollUpsBesideDamagedSegment() throws Exception {
+    String incarnation = crashWithUncheckpointedNotes();
+    for (var rollUp : readOwnerLease().getRollUpsList()) {
+      corruptObject(rollUp.getLayer().getKey());
+    }
+    corruptObject(listKeys("logs/" + incarnation).getLast());
+    fleet.restartNode("n0", "v1");
+    await().atMost(TIMEOUT).until(() -> readOwnerLease().getState() == LeaseState.FENCED);
+    JsonNode damage = fleet.runCommand("doctor", "--json").parseJson().path("damagedObjects");
+
+    checkCells(acceptLoss(List.copyOf(damage.propertyNames())));
+
+    checkRepairedBucket();
+  }
+
   /** The second object is damaged only after its shard has been claimed, and so is not needed. */
   @Test
   void takesEveryLargeChangeThatDoctorNames() throws Exception {

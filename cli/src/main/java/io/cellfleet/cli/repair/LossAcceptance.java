@@ -101,9 +101,12 @@ final class LossAcceptance {
         owners.retireIncarnation(incarnation);
       }
     }
-    // A corrupt segment would also block the cleanup of its log.
+    // In any other log, a repair needs a corrupt segment as evidence of where the log ends.
     store.deleteObjects(
-        lost.listAcceptedKeys("logs/").stream().filter(this::isCorruptSegment).toList());
+        lost.listAcceptedKeys("logs/").stream()
+            .filter(owners::isInLostLog)
+            .filter(this::isCorruptSegment)
+            .toList());
   }
 
   private boolean isCorruptSegment(String key) {

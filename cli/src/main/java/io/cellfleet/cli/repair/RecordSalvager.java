@@ -83,6 +83,12 @@ final class RecordSalvager {
     }
   }
 
+  /** Returns whether {@code key} belongs to a log that has been found unrecoverable. */
+  boolean isInLostLog(String key) {
+    return lostLogs.entrySet().stream()
+        .anyMatch(log -> log.getValue() && LogKeys.containsKey(log.getKey(), key));
+  }
+
   private OwnerRecords readFinalRecords(String incarnation) {
     Lease lease = preview ? store.readLease(incarnation).value() : fenceLease(incarnation);
     if (LeaseStore.hasFinalRecords(lease)) {
@@ -144,10 +150,7 @@ final class RecordSalvager {
     return lostLogs.computeIfAbsent(
         log,
         _ -> {
-          List<String> keys =
-              lost.listAcceptedKeys("").stream()
-                  .filter(key -> LogKeys.containsKey(log, key) && !hasLogData(key))
-                  .toList();
+          List<String> keys = listDamagedKeys(log);
           if (keys.isEmpty()) {
             return false;
           }
@@ -162,6 +165,12 @@ final class RecordSalvager {
             return true;
           }
         });
+  }
+
+  private List<String> listDamagedKeys(LogDescriptor log) {
+    return lost.listAcceptedKeys("").stream()
+        .filter(key -> LogKeys.containsKey(log, key) && !hasLogData(key))
+        .toList();
   }
 
   private OwnerRecords readRecoveryResult(Lease lease) {
@@ -215,10 +224,14 @@ final class RecordSalvager {
     if (isLost(log)) {
       return store.await(() -> createSealer(log).sealAndSalvage());
     }
-    // The writer may be running, so a preview does not stop it.
+    // Other objects fill in for these, but doctor names them.
+    listDamagedKeys(log).forEach(lost::confirmKey);
+    // The writer may be running, so a preview does not stop it. Only a sealed log can be repaired.
     return store.await(() ->
         preview
-            ? new LogReader(store.bucket(), store.leases(), log, PRIORITY).readUnsealed()
+            ? CorruptObjectException.recoverWith(
+                new LogReader(store.bucket(), store.leases(), log, PRIORITY).readUnsealed(),
+                _ -> createSealer(log).sealAndRead())
             : createSealer(log).sealAndRead());
   }
 
