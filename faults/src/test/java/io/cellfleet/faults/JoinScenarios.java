@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 @Tag("ci")
 class JoinScenarios extends LedgerScenario {
   private static final Duration GROWTH_TIMEOUT = Duration.ofMinutes(1);
+  private static final int MAX_START_COUNT = 5;
 
   /** Linux keeps 15 characters of a thread's name. */
   private static final String ALLOCATOR_THREAD_NAME = "heap-preallocat";
@@ -60,13 +61,34 @@ class JoinScenarios extends LedgerScenario {
         });
   }
 
+  /**
+   * A node skips the growth if its start has already committed enough heap, or if no peer has
+   * reported its cells yet. No fault is injected into such a start, so it is repeated.
+   */
   private void startUntilHeapGrows(NodeMonitor node) throws IOException, InterruptedException {
+    for (int startCount = 1; !startAndAwaitGrowth(node); startCount++) {
+      results.recordValue("start without heap growth", startCount);
+      checkState(
+          startCount < MAX_START_COUNT,
+          "%s joined %s times without a thread with name=%s",
+          node.getNodeId(),
+          startCount,
+          ALLOCATOR_THREAD_NAME);
+      fleet.getProcesses().terminateNodes(List.of(node));
+    }
+  }
+
+  /** Returns false if {@code node} has joined without growing its heap. */
+  private boolean startAndAwaitGrowth(NodeMonitor node) throws IOException, InterruptedException {
     Path log = directory.resolve("logs/" + node.getNodeId() + ".log");
     int offset = Files.readString(log).length();
     long startUs = history.getTimeUs();
     fleet.getProcesses().startNode(node.getAddress(), "v1");
     // A thread of the same name runs before this line. The growth is too short for Polling.
     while (Files.readString(log).indexOf(" is joining ", offset) < 0 || !isGrowingHeap(node)) {
+      if (Files.readString(log).indexOf("Joined as", offset) >= 0) {
+        return false;
+      }
       checkState(
           getElapsedMs(startUs) < GROWTH_TIMEOUT.toMillis(),
           "%s started no thread with name=%s",
@@ -74,6 +96,7 @@ class JoinScenarios extends LedgerScenario {
           ALLOCATOR_THREAD_NAME);
       Thread.sleep(2);
     }
+    return true;
   }
 
   private boolean isGrowingHeap(NodeMonitor node) throws IOException {
