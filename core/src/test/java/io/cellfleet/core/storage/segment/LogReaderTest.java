@@ -19,10 +19,13 @@ import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.testing.ReadMeter;
 import io.cellfleet.core.testing.TestEnvironment;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads a shared log whose floor one client has held back, while another has written 100 MiB. */
 class LogReaderTest {
@@ -80,9 +83,11 @@ class LogReaderTest {
   }
 
   private LogContent sealAndRead() {
-    return environment.loop.awaitResult(
-        new LogSealer(bucket, new LeaseStore(environment.scope, bucket), LOG, Priority.RECOVERY)
-            .sealAndRead());
+    return environment.loop.awaitResult(createSealer().sealAndRead());
+  }
+
+  private LogSealer createSealer() {
+    return new LogSealer(bucket, new LeaseStore(environment.scope, bucket), LOG, Priority.RECOVERY);
   }
 
   private static List<Long> listSequences(LogContent content, String client) {
@@ -123,5 +128,42 @@ class LogReaderTest {
                 .readUnsealed());
 
     assertThat(listSequences(content, "lagging")).hasSize(SLOT_COUNT);
+  }
+
+  @Test
+  void sealsLogOfBusyWriterWithinTenSeconds() {
+    assertThat(sealBesideBusyWriter(/* pageSize= */ 100)).isCompleted();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-45: The sealer's listing never reaches the end of the log",
+      withExceptions = AssertionError.class)
+  void sealsLogOfBusyWriterWithinTenSecondsIfListingsHaveShortPages() {
+    assertThat(sealBesideBusyWriter(/* pageSize= */ 10)).isCompleted();
+  }
+
+  /** Returns the sealing after 10 s, beside a writer that fills a slot every 3 ms until a seal. */
+  private CompletableFuture<LogContent> sealBesideBusyWriter(int pageSize) {
+    environment.store.handler =
+        request -> {
+          StoreResult result = environment.store.applyRequest(request);
+          return result instanceof StoreResult.Listed listed && listed.keys().size() > pageSize
+              ? new StoreResult.Listed(
+                  listed.keys().subList(0, pageSize), listed.keys().get(pageSize - 1))
+              : result;
+        };
+    writeSlotsFrom(SLOT_COUNT + 1);
+    CompletableFuture<LogContent> sealing = createSealer().sealAndRead();
+    environment.loop.runFor(Duration.ofSeconds(10));
+    return sealing;
+  }
+
+  private void writeSlotsFrom(long slot) {
+    String key = LogKeys.getSlotKey(LOG, slot);
+    ByteString body = Frames.encode(key, Segment.getDefaultInstance());
+    if (environment.store.objects.putIfAbsent(key, body) == null) {
+      environment.loop.schedule(Duration.ofMillis(3), () -> writeSlotsFrom(slot + 1));
+    }
   }
 }
