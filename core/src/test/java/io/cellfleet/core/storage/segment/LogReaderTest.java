@@ -137,7 +137,7 @@ class LogReaderTest {
 
   @Test
   @ExpectedToFail(
-      value = "KI-45: The sealer's listing never reaches the end of the log",
+      value = "KI-31: The sealer's listing never reaches the end of the log",
       withExceptions = AssertionError.class)
   void sealsLogOfBusyWriterWithinTenSecondsIfListingsHaveShortPages() {
     assertThat(sealBesideBusyWriter(/* pageSize= */ 10)).isCompleted();
