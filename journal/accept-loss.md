@@ -46,3 +46,5 @@ ownership records and a version mark. `CellFileTest` damages a file with a paged
 
 A model that had not written the command read it against claims, logged handoffs and prepared claims, and ran nothing. A rewrite fences the owner and the successor, and skips both their generations. It found no lost write or
 second owner, apart from [one order that depended on a clock](bugs/ownership/prepared-claim-after-accepted-loss.md), which is fixed.
+
+A [later review](release-review.md#accept-loss) ran the command on a fleet under load.

@@ -145,7 +145,7 @@ A model that had not written the code read it against the manual, and forced the
 ## Limits
 
 - Every node holds 8 bytes for each file of each snapshot, outside the memory plan: about 24 MB at 1 TB.
-- A node's four reads of the feed are outside the memory plan. Their pages shrink with the heap, from 16 MiB to 4 MiB.
+- A node's four reads of the feed are outside the memory plan. A page counts against it once it is read. Pages shrink with the heap, from 16 MiB to 4 MiB.
 - One consumer's pages are sequential. A cursor is known before its chunks are read, so returning it early would let a consumer overlap pages. That was not built.
 - A cut holds the changes since its snapshot in memory, merged by cell, and 24 bytes for each idempotency key.
 - If the store's time and most wall clocks jump forward together, the epoch stays ahead. It then advances once in 2.5 s until the time has caught up, and `--at` is refused for that period.
