@@ -27,6 +27,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The only serving node gave up its shards in favor of drained nodes](ownership/drained-majority-isolation.md)
 - [Failed handoffs added layers until no node could load a cell](ownership/failed-handoff-layers.md)
 - [A directory that could not read leases delayed every join](ownership/stalled-directory.md)
+- [A restart of 600 nodes collapsed, and fenced running nodes](ownership/mass-restart.md)
 - [A fenced node reported ready](ownership/ready-after-fence.md)
 - [A retired node completed a majority against a healthy peer](ownership/retired-voter.md)
 - [A shard with a large cell never moved over a slow peer link](ownership/slow-peer-link-balance.md)

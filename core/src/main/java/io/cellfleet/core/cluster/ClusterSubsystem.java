@@ -15,6 +15,7 @@ import io.cellfleet.core.cluster.health.SuspendableStore;
 import io.cellfleet.core.cluster.membership.BucketChallenger;
 import io.cellfleet.core.cluster.membership.FleetDiscovery;
 import io.cellfleet.core.cluster.membership.IsolationDetector;
+import io.cellfleet.core.cluster.membership.MassStartDetector;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.cluster.membership.PeerAuthorizer;
@@ -35,6 +36,7 @@ import java.util.function.Consumer;
 /** An incarnation's view of the fleet, its calls to peers, and its observations of their health. */
 public final class ClusterSubsystem {
   public final Membership membership;
+  public final MassStartDetector massStart;
   public final PeerClient peers;
   public final PeerAuthorizer authorizer;
   public final FleetDiscovery discovery;
@@ -64,6 +66,7 @@ public final class ClusterSubsystem {
     PeerAddress address = Member.toAddress(initialLease);
     lease = storage.lease;
     membership = new Membership(scope, storage.leases, context.incarnation());
+    massStart = new MassStartDetector(scope, context.clock(), membership);
     challenger = new BucketChallenger(scope, storage.bucket, initialLease);
     membership.addStatusListener(status -> challenger.addToken(status.getBucketToken()));
     peers =
@@ -71,6 +74,7 @@ public final class ClusterSubsystem {
             scope,
             context.environment().transport(),
             membership,
+            massStart,
             challenger,
             address.secret(),
             context.clock().getEpochClock());
@@ -95,7 +99,7 @@ public final class ClusterSubsystem {
         () -> membership.getMembers().size() >= maxSmallFleetSize && isolation.reachesMajority());
     eventLoop = new EventLoopMonitor(scope);
     observer = new PeerObserver(scope, membership, peers, eventLoop, storeMonitor, lease);
-    quorum = new QuorumMonitor(scope, membership, observer, lease, store);
+    quorum = new QuorumMonitor(scope, membership, massStart, observer, lease, store);
     rejoinCheck = new RejoinCheck(scope, membership, observer, address, isolation);
     barrier =
         new BucketBarrier(

@@ -2,6 +2,7 @@ package io.cellfleet.core.cluster.health;
 
 import io.cellfleet.core.base.async.DecayingRate;
 import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.cluster.membership.MassStartDetector;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.proto.Observation;
@@ -41,6 +42,7 @@ public final class FailureVote {
 
   private final TaskScope scope;
   private final Membership membership;
+  private final MassStartDetector massStart;
   private final PeerObserver observer;
 
   /** By node id, so that a node that keeps failing counts once. */
@@ -48,9 +50,11 @@ public final class FailureVote {
 
   private final DecayingRate timeoutRate = new DecayingRate(TIMEOUT_RATE_PERIOD);
 
-  public FailureVote(TaskScope scope, Membership membership, PeerObserver observer) {
+  public FailureVote(
+      TaskScope scope, Membership membership, MassStartDetector massStart, PeerObserver observer) {
     this.scope = scope;
     this.membership = membership;
+    this.massStart = massStart;
     this.observer = observer;
     membership.addFenceListener(member -> {
       // The fence of a process that is gone cannot be wrong.
@@ -64,7 +68,8 @@ public final class FailureVote {
   public boolean isVoteAllowed(Member suspect) {
     return suspect.isGone()
         || membership.getMembers().size() <= MAX_OBSERVER_COUNT
-        || timeoutRate.getRate(scope.readNanos()) <= MAX_TIMEOUT_RATE;
+        || (timeoutRate.getRate(scope.readNanos()) <= MAX_TIMEOUT_RATE
+            && !massStart.isInProgress());
   }
 
   /** Returns the reason to fence {@code suspect}, if the vote finds one. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.base.async.CoalescingTask;
 import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.cluster.membership.MassStartDetector;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.proto.Heartbeat;
@@ -27,6 +28,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  * knows that the node runs, so its silence is no stall. If that peer reaches a majority, it may
  * fence the node without a {@link FailureVote}, and so regardless of the vote's limit and of
  * overloaded observers. The node must not fence itself, because its peers may all have failed.
+ *
+ * <p>None of this happens during a mass start, in which silence is normal ({@link
+ * MassStartDetector}).
  *
  * <p>Not thread-safe. The node's event loop owns the instance.
  */
@@ -56,6 +60,7 @@ public final class QuorumMonitor {
 
   private final TaskScope scope;
   private final Membership membership;
+  private final MassStartDetector massStart;
   private final PeerObserver observer;
   private final LeaseKeeper lease;
   private final SuspendableStore store;
@@ -67,12 +72,14 @@ public final class QuorumMonitor {
   public QuorumMonitor(
       TaskScope scope,
       Membership membership,
+      MassStartDetector massStart,
       PeerObserver observer,
       LeaseKeeper lease,
       SuspendableStore store) {
     this.store = store;
     this.scope = scope;
     this.membership = membership;
+    this.massStart = massStart;
     this.observer = observer;
     this.lease = lease;
     this.probeTask = new CoalescingTask(scope, PROBE_INTERVAL, this::probeSample);
@@ -84,7 +91,7 @@ public final class QuorumMonitor {
         () -> mayBeVotedOut() ? scope.waitUntil(() -> !mayBeVotedOut()) : completedFuture(null));
     membership.addListener(incarnation -> {
       Member member = membership.findMember(incarnation);
-      if (member != null && isSilent(member)) {
+      if (member != null && isSilent(member) && !massStart.isInProgress()) {
         probeTask.requestRun();
       }
       updateCutOff();
@@ -124,7 +131,8 @@ public final class QuorumMonitor {
   private boolean mayBeVotedOut() {
     return scope.hasElapsed(observer.getContactNanos(), MIN_VOTE_SILENCE)
         && !scope.hasElapsed(observer.getContactNanos(), MAX_VOTE_SILENCE)
-        && membership.listMembers(member -> !member.isGone()).size() >= 2;
+        && membership.listMembers(member -> !member.isGone()).size() >= 2
+        && !massStart.isInProgress();
   }
 
   /** A refused connection shows that the network works. */
@@ -148,7 +156,9 @@ public final class QuorumMonitor {
   private void updateCutOff() {
     List<Member> sample = selectSample();
     boolean previous = cutOff;
-    cutOff = 2 * sample.stream().filter(QuorumMonitor::isSilent).count() > sample.size() + 1;
+    cutOff =
+        !massStart.isInProgress()
+            && 2 * sample.stream().filter(QuorumMonitor::isSilent).count() > sample.size() + 1;
     if (cutOff != previous) {
       changeCount++;
       var _ = lease.updateLease(draft -> draft.setCutOff(cutOff));

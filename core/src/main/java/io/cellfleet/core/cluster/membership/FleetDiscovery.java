@@ -81,6 +81,7 @@ public final class FleetDiscovery {
   private Set<String> pendingCallers = new LinkedHashSet<>();
 
   private CompletableFuture<Void> nextLookup = new CompletableFuture<>();
+  private boolean viewPartial;
 
   public FleetDiscovery(
       TaskScope scope,
@@ -100,8 +101,17 @@ public final class FleetDiscovery {
 
   /** Learns the leases of all {@code incarnations} that have a readable one. */
   public CompletableFuture<Void> discoverIncarnations(List<String> incarnations) {
-    return runRound(
-        selectUnknown(incarnations.stream().sorted().toList()), firstReadCount, scope.readNanos());
+    List<String> unknown = selectUnknown(incarnations.stream().sorted().toList());
+    viewPartial = unknown.size() > MAX_UNSHARED_READ_COUNT;
+    return runRound(unknown, firstReadCount, scope.readNanos()).thenRun(() -> viewPartial = false);
+  }
+
+  /**
+   * Returns whether this node is still learning the leases of a large fleet. Every joining node
+   * starts with the same few, so a rank among the known members is no rank in the fleet.
+   */
+  public boolean isViewPartial() {
+    return viewPartial;
   }
 
   /** Learns the lease of a node that has called this one, if that lease is in the bucket. */

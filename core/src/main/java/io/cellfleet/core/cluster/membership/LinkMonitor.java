@@ -75,6 +75,7 @@ final class LinkMonitor {
 
   private final TaskScope scope;
   private final Membership membership;
+  private final MassStartDetector massStart;
   private final HeartbeatSender sender;
 
   /**
@@ -91,9 +92,11 @@ final class LinkMonitor {
 
   private long excessSilentLinkCount;
 
-  LinkMonitor(TaskScope scope, Membership membership, HeartbeatSender sender) {
+  LinkMonitor(
+      TaskScope scope, Membership membership, MassStartDetector massStart, HeartbeatSender sender) {
     this.scope = scope;
     this.membership = membership;
+    this.massStart = massStart;
     this.sender = sender;
   }
 
@@ -178,7 +181,7 @@ final class LinkMonitor {
 
   /** A heartbeat that is merely late, like many others, would be as late through a relay. */
   private boolean isCongested(Member member) {
-    return excessLinkCount > 0 && member.isReachable();
+    return member.isReachable() && (excessLinkCount > 0 || massStart.isInProgress());
   }
 
   private void sendHeartbeatIfDue(Member member) {

@@ -59,6 +59,7 @@ public final class PeerClient {
       TaskScope scope,
       PeerTransport transport,
       Membership membership,
+      MassStartDetector massStart,
       BucketChallenger challenger,
       ByteString ownSecret,
       EpochClock epochClock) {
@@ -69,7 +70,7 @@ public final class PeerClient {
 
     this.membership = membership;
     this.ownSecret = ownSecret;
-    this.links = new LinkMonitor(scope, membership, this::sendHeartbeat);
+    this.links = new LinkMonitor(scope, membership, massStart, this::sendHeartbeat);
   }
 
   /** Sends a small request. The response has no body unless the peer answered. */

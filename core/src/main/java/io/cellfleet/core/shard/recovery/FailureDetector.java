@@ -9,6 +9,7 @@ import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.cluster.ClusterSubsystem;
 import io.cellfleet.core.cluster.health.PeerObserver;
 import io.cellfleet.core.cluster.health.QuorumMonitor;
+import io.cellfleet.core.cluster.membership.FleetDiscovery;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.cluster.membership.RecoveryFailures;
@@ -39,7 +40,8 @@ import java.util.concurrent.CompletableFuture;
  * counted while this node has trouble with the store itself.
  *
  * <p>A node polls in inverse proportion to its rendezvous rank for the suspect, so the fleet's
- * reads grow with the logarithm of its size.
+ * reads grow with the logarithm of its size. It polls nothing while it knows only part of a large
+ * fleet, because every joining node would then rank first for the same suspects.
  */
 public final class FailureDetector {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -117,6 +119,7 @@ public final class FailureDetector {
   private final Bucket bucket;
   private final LeaseKeeper ownLease;
   private final Membership membership;
+  private final FleetDiscovery discovery;
   private final PeerObserver observer;
   private final QuorumMonitor quorum;
   private final StatusExchange statuses;
@@ -139,6 +142,7 @@ public final class FailureDetector {
     this.bucket = bucket;
     this.ownLease = ownLease;
     this.membership = cluster.membership;
+    this.discovery = cluster.discovery;
     this.observer = cluster.observer;
     this.quorum = cluster.quorum;
     this.statuses = cluster.statuses;
@@ -264,6 +268,7 @@ public final class FailureDetector {
     // The poll of a peer that is gone only serves to start a recovery.
     boolean deferred =
         pollCount >= MAX_CONCURRENT_POLLS
+            || discovery.isViewPartial()
             || isRecoveredByPeer(watch)
             || delaysRetirement(watch)
             || (suspect != null && suspect.isGone() && recovery.isSaturated());

@@ -6,6 +6,7 @@ import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.cluster.health.FailureVote;
 import io.cellfleet.core.cluster.health.PeerObserver;
+import io.cellfleet.core.cluster.membership.MassStartDetector;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.proto.Heartbeat;
@@ -54,13 +55,14 @@ final class HeartbeatMonitor {
   HeartbeatMonitor(
       TaskScope scope,
       Membership membership,
+      MassStartDetector massStart,
       PeerObserver observer,
       LogRecovery recovery,
       Counters counters) {
     this.scope = scope;
     this.membership = membership;
     this.observer = observer;
-    this.vote = new FailureVote(scope, membership, observer);
+    this.vote = new FailureVote(scope, membership, massStart, observer);
     this.recovery = recovery;
     this.counters = counters;
   }

@@ -96,7 +96,13 @@ public final class RecoverySubsystem {
     shardDirectory = new ShardDirectory(scope, ownershipRecords, routes, cluster.discovery, peers);
     coldStart = new ColdStart(scope, membership, cluster.statuses, routes, shardState.loader);
     var heartbeats =
-        new HeartbeatMonitor(scope, membership, cluster.observer, logRecovery, context.counters());
+        new HeartbeatMonitor(
+            scope,
+            membership,
+            cluster.massStart,
+            cluster.observer,
+            logRecovery,
+            context.counters());
     var lateObjectSweeper = new LateObjectSweeper(scope, clock, storage.bucket, storage.leases);
     var incarnationSweeper =
         new IncarnationSweeper(
