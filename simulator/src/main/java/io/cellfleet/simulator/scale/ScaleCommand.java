@@ -82,7 +82,10 @@ final class ScaleCommand implements Callable<Integer> {
     if (progressSeconds > 0) {
       run.reportProgress(
           Duration.ofSeconds(progressSeconds),
-          interim -> System.err.print("progress\n" + interim.formatReport()));
+          interim -> {
+            System.err.print("progress\n" + interim.formatReport());
+            log.printAndReset(System.err);
+          });
     }
     long initialHeapBytes = measureLiveHeapBytes();
     boolean passed = true;
