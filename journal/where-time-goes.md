@@ -155,3 +155,10 @@ No promise was broken in 16.7 million operations, no node was fenced, and two re
 3. **The writer changed about ten times,** mostly because its own load made its round trips three times those of its peers, so that it counted as slow. The store's stage was
    longer in the deploy; I did not separate new writers from the link. [Clients now call a lagging writer less often](writer-load.md).
 4. **A cell moved 1.44 times.** Of 1,607 moves, 932 were drains, 407 left slow nodes, and 143 left writers.
+
+## Release 0.4.0 against 0.3.0
+
+### The question
+
+Clients now pace their calls to the writer, and a writer's own load no longer marks it as slow. Neither has run at this size, which saturates one machine of 32 cores.
+No two releases have run on the same machines either. What are the deploy's figures now, how do they compare with 60a4fa4's there, and does a surge of 60 take under 120 s?
