@@ -1,5 +1,7 @@
 package io.cellfleet.server.format;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import io.cellfleet.core.proto.Lease;
@@ -10,6 +12,7 @@ import io.cellfleet.core.storage.ownership.OwnershipStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -23,8 +26,9 @@ record BucketSnapshot(SortedMap<String, ByteString> objects) {
   static final String OWN_LOG_KEYS = "logs/\\w+-0/.*";
   static final String SHARED_LOG_KEYS = "logs/\\w+-[1-9]\\d*/.*";
 
-  static BucketSnapshot readArchive(InputStream input) throws IOException {
+  static BucketSnapshot readArchive(String fileName) throws IOException {
     SortedMap<String, ByteString> objects = new TreeMap<>();
+    InputStream input = BucketSnapshot.class.getResourceAsStream("/buckets/" + fileName);
     try (var zip = new ZipInputStream(input)) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         objects.put(entry.getName(), ByteString.readFrom(zip));
@@ -42,6 +46,17 @@ record BucketSnapshot(SortedMap<String, ByteString> objects) {
       }
     });
     return new BucketSnapshot(selected);
+  }
+
+  /** Returns the keys of the objects whose bytes contain {@code asciiText}. */
+  List<String> listKeysContaining(String asciiText) {
+    return objects.keySet().stream()
+        .filter(key -> objects.get(key).toString(ISO_8859_1).contains(asciiText))
+        .toList();
+  }
+
+  Instant parseTime(String key) {
+    return Instant.parse(objects.get(key).toStringUtf8());
   }
 
   void writeArchive(OutputStream output) throws IOException {

@@ -11,6 +11,10 @@ import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.operations.backup.Backup;
+import io.cellfleet.core.operations.history.ChangeFeed;
+import io.cellfleet.core.operations.history.FeedPage;
+import io.cellfleet.core.operations.history.FeedPosition;
+import io.cellfleet.core.proto.FleetSettings;
 import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.ObjectStore;
@@ -20,6 +24,8 @@ import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.storage.bucket.Bucket;
+import io.cellfleet.core.storage.fleet.FleetTokens;
+import io.cellfleet.core.storage.settings.SettingsStore;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.ApplicationExecutor;
 import io.cellfleet.executor.ResultBudget;
@@ -38,8 +44,11 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
@@ -47,10 +56,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
 
 /**
- * Complete nodes that serve {@link FixtureCell} from a local store, in one process.
+ * Complete nodes that serve fixture cells from a local store, in one process.
  *
  * <p>The nodes see a chosen store date, so an archived bucket never ages. They connect only to each
  * other, because any process may now have the ports in an archived lease.
@@ -58,17 +71,28 @@ import java.util.function.BiPredicate;
 final class FixtureFleet implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+  private static final BucketLocation LOCATION = BucketLocation.parse("s3://cellfleet/fixture");
+
+  private record RunningNode(FleetNode node, NodeEventLoop loop) {}
+
   private final LocalStore store = LocalStore.start(LocalStoreConfig.createDefault());
   private final NodeEventLoop clientLoop = new NodeEventLoop();
   private final S3ObjectStore client = createStoreClient(clientLoop);
   private final SequencedMap<String, NodeServer> servers = new LinkedHashMap<>();
+  private final Map<String, RunningNode> nodes = new ConcurrentHashMap<>();
   private final Set<Integer> peerPorts = ConcurrentHashMap.newKeySet();
   private final List<BiPredicate<String, StoreRequest>> stallRules = new CopyOnWriteArrayList<>();
   private final List<Throwable> violations = new CopyOnWriteArrayList<>();
   private final long dateOffsetSeconds;
   private final Tuning tuning;
+  private final List<Class<?>> cellClasses;
 
   FixtureFleet(Instant storeDate, Tuning tuning) throws IOException {
+    this(storeDate, tuning, List.of(FixtureCell.class));
+  }
+
+  FixtureFleet(Instant storeDate, Tuning tuning, List<Class<?>> cellClasses) throws IOException {
+    this.cellClasses = cellClasses;
     this.dateOffsetSeconds = Duration.between(Instant.now(), storeDate).toSeconds();
     this.tuning = tuning;
   }
@@ -110,14 +134,43 @@ final class FixtureFleet implements AutoCloseable {
   }
 
   Response sendCommand(String cellId, String method, String body, String idempotencyKey) {
-    return sendWithRetries(
-        "POST /v1/cells/fixture/" + cellId + "/" + method,
-        body,
-        "Idempotency-Key: " + idempotencyKey);
+    return sendCommand("fixture/%s/%s".formatted(cellId, method), body, idempotencyKey);
+  }
+
+  /** {@code path} has the cell's type, its id and the method. */
+  Response sendCommand(String path, String body, String idempotencyKey) {
+    return sendWithRetries("POST /v1/cells/" + path, body, "Idempotency-Key: " + idempotencyKey);
+  }
+
+  /** Makes one attempt, also if its error is retryable. */
+  Response sendOnce(String methodAndTarget, String body, String... headers) throws IOException {
+    return fetchResponse(
+        servers.firstEntry().getValue().getCellAddress(), methodAndTarget, body, headers);
+  }
+
+  Response sendQuery(String path) {
+    return sendWithRetries("GET /v1/cells/" + path, "");
+  }
+
+  void assertCell(String cellId, int expectedVersion, String... expectedLines) {
+    Response response = dumpState(cellId);
+    assertThat(parseLines(response)).as(cellId).containsExactly(expectedLines);
+    assertThat(response.headers())
+        .as(cellId)
+        .containsEntry("Cell-Version", Integer.toString(expectedVersion));
+  }
+
+  List<String> readLines(String cellId) {
+    return parseLines(dumpState(cellId));
+  }
+
+  static List<String> parseLines(Response dump) {
+    FixtureGenerator.assertSuccess(dump);
+    return dump.parseJson().get("lines").valueStream().map(JsonNode::asString).toList();
   }
 
   Response dumpState(String cellId) {
-    return sendWithRetries("GET /v1/cells/fixture/" + cellId + "/dumpState", "");
+    return sendQuery("fixture/" + cellId + "/dumpState");
   }
 
   void uploadBucket(BucketSnapshot snapshot) {
@@ -130,10 +183,8 @@ final class FixtureFleet implements AutoCloseable {
 
   /** The result is consistent only after {@link #crashNodes}. */
   BucketSnapshot downloadBucket() {
-    var listing = (StoreResult.Listed) sendToStore(new StoreRequest.ListKeys("", ""));
-    assertThat(listing.isTruncated()).isFalse();
     SortedMap<String, ByteString> objects = new TreeMap<>();
-    for (String key : listing.keys()) {
+    for (String key : listKeysAfter("")) {
       if (sendToStore(new StoreRequest.Get(key)) instanceof StoreResult.Found found) {
         objects.put(key, found.body());
       }
@@ -141,13 +192,16 @@ final class FixtureFleet implements AutoCloseable {
     return new BucketSnapshot(objects);
   }
 
-  /** Starts a backup of the bucket to the prefix {@code targetPrefix} inside it. */
-  CompletableFuture<Backup.Progress> startBackup(String targetPrefix) {
-    var target =
-        new S3ObjectStore(
-            clientLoop.getNettyLoop(),
-            BucketLocation.parse("s3://cellfleet/fixture/" + targetPrefix),
-            store.getEndpoint());
+  /** Runs {@code operation} on the event loop of the node {@code nodeId}. */
+  <T> CompletableFuture<T> callNode(
+      String nodeId, Function<FleetNode, CompletableFuture<T>> operation) {
+    RunningNode running = nodes.get(nodeId);
+    return running.loop().submit(() -> operation.apply(running.node()));
+  }
+
+  /** Runs {@code operation} outside the nodes, as an operator's command does. */
+  <T> CompletableFuture<T> callBucket(
+      BiFunction<TaskScope, Bucket, CompletableFuture<T>> operation) {
     var environment =
         new NodeEnvironment(
             System::nanoTime,
@@ -158,14 +212,40 @@ final class FixtureFleet implements AutoCloseable {
             (_, _) -> new CompletableFuture<>(),
             violations::add);
     var scope = new TaskScope(environment, violations::add);
-    return clientLoop.submit(() ->
-        new Backup(
+    return clientLoop.submit(() -> operation.apply(scope, createBucket(scope, client)));
+  }
+
+  /** Runs {@code operation} with a backup to the prefix {@code targetPrefix} inside the bucket. */
+  CompletableFuture<Backup.Progress> startBackup(
+      String targetPrefix, Function<Backup, CompletableFuture<Backup.Progress>> operation) {
+    var target =
+        new S3ObjectStore(
+            clientLoop.getNettyLoop(),
+            BucketLocation.parse("s3://cellfleet/fixture/" + targetPrefix),
+            store.getEndpoint());
+    return callBucket((scope, source) ->
+        operation.apply(
+            new Backup(
                 scope,
-                new Bucket(scope, client, new StoreClock(scope), new Counters()),
-                new Bucket(scope, target, new StoreClock(scope), new Counters()),
+                source,
+                createBucket(scope, target),
                 Backup.DEFAULT_BYTES_PER_SECOND,
-                _ -> {})
-            .copyFleet());
+                _ -> {})));
+  }
+
+  void updateSettings(Consumer<FleetSettings.Builder> update) {
+    callBucket((scope, bucket) -> new SettingsStore(scope, bucket).updateSettings(update)).join();
+  }
+
+  FeedPage readFeedPage(FeedPosition position) {
+    return callBucket((scope, bucket) ->
+            new ChangeFeed(scope, bucket, ChangeFeed.MAX_PAGE_BYTES)
+                .readPage(position, Duration.ZERO))
+        .join();
+  }
+
+  Instant getStoreDate() {
+    return Instant.now().plusSeconds(dateOffsetSeconds).truncatedTo(ChronoUnit.SECONDS);
   }
 
   /** Crashes all nodes at once, so that none recovers another. */
@@ -192,7 +272,7 @@ final class FixtureFleet implements AutoCloseable {
       ResultBudget resultBudget,
       BoundPorts ports) {
     peerPorts.add(ports.peerPort());
-    Application application = Application.fromClasses(List.of(FixtureCell.class));
+    Application application = Application.fromClasses(cellClasses);
     var executor = new ApplicationExecutor(application, loop.getNettyLoop(), resultBudget);
     S3ObjectStore nodeClient = createStoreClient(loop);
     var environment =
@@ -204,15 +284,27 @@ final class FixtureFleet implements AutoCloseable {
             confineToFleet(transport, loop),
             executor,
             violations::add);
-    return new NodeServer.HostedNode(
+    var node =
         new FleetNode(
             TestConfigs.createNodeConfig(nodeId, "v1", application.describeSchema(), ports, tuning),
-            environment),
+            environment,
+            LOCATION.toString(),
+            FleetTokens.NONE);
+    nodes.put(nodeId, new RunningNode(node, loop));
+    return new NodeServer.HostedNode(
+        node,
         application,
         () -> {
           executor.close();
           nodeClient.close();
         });
+  }
+
+  private Bucket createBucket(TaskScope scope, ObjectStore delegate) {
+    ObjectStore shifted =
+        (request, pool, timeout) ->
+            delegate.send(request, pool, timeout).thenApply(this::shiftDate);
+    return new Bucket(scope, shifted, new StoreClock(scope), new Counters());
   }
 
   private ObjectStore interceptStore(String nodeId, ObjectStore delegate) {
@@ -251,8 +343,16 @@ final class FixtureFleet implements AutoCloseable {
   }
 
   private S3ObjectStore createStoreClient(NodeEventLoop loop) {
-    return new S3ObjectStore(
-        loop.getNettyLoop(), BucketLocation.parse("s3://cellfleet/fixture"), store.getEndpoint());
+    return new S3ObjectStore(loop.getNettyLoop(), LOCATION, store.getEndpoint());
+  }
+
+  private List<String> listKeysAfter(String startAfter) {
+    var listing = (StoreResult.Listed) sendToStore(new StoreRequest.ListKeys("", startAfter));
+    List<String> keys = new ArrayList<>(listing.keys());
+    if (listing.isTruncated()) {
+      keys.addAll(listKeysAfter(keys.getLast()));
+    }
+    return keys;
   }
 
   private StoreResult sendToStore(StoreRequest request) {
@@ -263,12 +363,11 @@ final class FixtureFleet implements AutoCloseable {
   }
 
   private Response sendWithRetries(String methodAndTarget, String body, String... headers) {
-    NodeServer server = servers.firstEntry().getValue();
     return await()
         .atMost(TIMEOUT)
         .pollDelay(Duration.ZERO)
         .until(
-            () -> fetchResponse(server.getCellAddress(), methodAndTarget, body, headers),
+            () -> sendOnce(methodAndTarget, body, headers),
             response -> !response.headers().containsKey("Retry-After"));
   }
 }

@@ -1,5 +1,8 @@
 package io.cellfleet.server.format;
 
+import static io.cellfleet.server.format.BaseCells.PHASES;
+import static io.cellfleet.server.format.BaseCells.assertCellsWithoutAlarm;
+import static io.cellfleet.server.format.BucketSnapshot.readArchive;
 import static io.cellfleet.server.format.FixtureGenerator.SMALL_CELL_COUNT;
 import static io.cellfleet.server.format.FixtureGenerator.assertSuccess;
 import static io.cellfleet.server.format.FixtureGenerator.formatEntry;
@@ -32,33 +35,21 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Opens the buckets that crashed fleets left in format version 1. A failure means that an upgrade
  * would misread existing buckets: change the code, and never the archive or the expected state. An
- * archive whose name has a commit was written by the release of that commit.
+ * archive whose name has a version number was written by that release.
  */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class StorageFormatTest {
   private static final String BASE_ARCHIVE = "format-1.zip";
   private static final String REVISION_ONE_ARCHIVE = "format-1-revision-1.zip";
-  private static final String BASE_ARCHIVE_83C3B02 = "format-1-83c3b02.zip";
-  private static final String REVISION_ONE_ARCHIVE_83C3B02 = "format-1-revision-1-83c3b02.zip";
+  private static final String BASE_ARCHIVE_0_2_0 = "format-1-0.2.0.zip";
+  private static final String REVISION_ONE_ARCHIVE_0_2_0 = "format-1-revision-1-0.2.0.zip";
   private static final String BASE_ARCHIVE_WITH_MARKS = "format-1-marks.zip";
   private static final String BASE_ARCHIVE_WITH_VERSIONS = "format-1-versions.zip";
   private static final String BACKUP_ARCHIVE = "format-1-backup.zip";
-  private static final List<String> PHASES =
-      List.of("first", "inline", "roll-up", "shared-log", "own-log");
-
-  private static final String EXPECTED_ROW =
-      """
-      %1$d=Row[id=%1$d, count=-7, ratio=0.25, active=true, text=é"
-      😀, price=9.950, uuid=00000000-0000-0001-0000-000000000002, time=2026-12-31T23:59:59.500Z, \
-      date=2026-02-28, duration=PT1H30M, day=FRIDAY, present=Optional[yes], absent=Optional.empty, \
-      list=[Entry[key=k, value=v]], map={max=9223372036854775807}]\
-      """;
-
   private FixtureFleet fleet;
 
   @AfterEach
@@ -72,38 +63,39 @@ final class StorageFormatTest {
   @ValueSource(
       strings = {
         BASE_ARCHIVE,
-        BASE_ARCHIVE_83C3B02,
+        BASE_ARCHIVE_0_2_0,
         BASE_ARCHIVE_WITH_MARKS,
         BASE_ARCHIVE_WITH_VERSIONS
       })
   void restoresEveryCellAndReplaysRepliesAfterOneMinute(String archive) throws IOException {
     openBucketAfter(readArchive(archive), Duration.ofMinutes(1));
 
-    assertCell("alarm", 2, "padding=" + "A".repeat(40_000), "alarm at 2027-01-02T00:00:00Z");
-    assertCellsWithoutAlarm();
+    fleet.assertCell("alarm", 2, "padding=" + "A".repeat(40_000), "alarm at 2027-01-02T00:00:00Z");
+    assertCellsWithoutAlarm(fleet, PHASES.size());
     for (int index = 0; index < SMALL_CELL_COUNT; index++) {
       assertStoredReplies("small-" + index);
     }
-    assertCellsWithoutAlarm();
+    assertCellsWithoutAlarm(fleet, PHASES.size());
   }
 
   @ParameterizedTest
-  @CsvSource({BASE_ARCHIVE + ",''", BASE_ARCHIVE_83C3B02 + ",''", BACKUP_ARCHIVE + ",complete/"})
+  @CsvSource({BASE_ARCHIVE + ",''", BASE_ARCHIVE_0_2_0 + ",''", BACKUP_ARCHIVE + ",complete/"})
   void firesAlarmAndDeliversMessagesOnceAfterTwoDays(String archive, String prefix)
       throws IOException {
     openBucketAfter(readArchive(archive).selectPrefix(prefix), Duration.ofDays(2));
 
     await()
         .atMost(FixtureFleet.TIMEOUT)
-        .untilAsserted(() -> assertCell("alarm", 3, "fired=once", "padding=" + "A".repeat(40_000)));
-    assertCellsWithoutAlarm();
+        .untilAsserted(
+            () -> fleet.assertCell("alarm", 3, "fired=once", "padding=" + "A".repeat(40_000)));
+    assertCellsWithoutAlarm(fleet, PHASES.size());
 
     assertSuccess(fleet.sendCommand("receiver", "unblockMessages", "", "unblock"));
     assertSuccess(fleet.sendCommand("sender", "sendMessage", formatMessage("3;"), "send"));
     await()
         .atMost(FixtureFleet.TIMEOUT)
-        .untilAsserted(() ->
-            assertThat(parseLines(fleet.dumpState("receiver"))).containsExactly("received=1;2;3;"));
+        .untilAsserted(
+            () -> assertThat(fleet.readLines("receiver")).containsExactly("received=1;2;3;"));
   }
 
   @Test
@@ -145,7 +137,7 @@ final class StorageFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {BASE_ARCHIVE, BASE_ARCHIVE_83C3B02})
+  @ValueSource(strings = {BASE_ARCHIVE, BASE_ARCHIVE_0_2_0})
   void archiveHasSplitsLayersAndInlineChanges(String archive) throws IOException {
     assertThat(readArchive(archive).listLeafRecords())
         .hasSize(8)
@@ -159,7 +151,7 @@ final class StorageFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {BASE_ARCHIVE, BASE_ARCHIVE_83C3B02})
+  @ValueSource(strings = {BASE_ARCHIVE, BASE_ARCHIVE_0_2_0})
   void archiveHasRetiredLeaseAndUnrecoveredRecordsOfEveryKind(String archive) throws IOException {
     BucketSnapshot bucket = readArchive(archive);
 
@@ -178,13 +170,13 @@ final class StorageFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {REVISION_ONE_ARCHIVE, REVISION_ONE_ARCHIVE_83C3B02})
+  @ValueSource(strings = {REVISION_ONE_ARCHIVE, REVISION_ONE_ARCHIVE_0_2_0})
   void restoresRevisionOneAndReplaysOutcomesWithoutWrite(String archive) throws IOException {
     BucketSnapshot bucket = readArchive(archive);
     openBucketAfter(bucket, Duration.ofMinutes(2));
 
-    assertCell("spilled", 1, "value=" + "S".repeat(200_000));
-    assertCell("large", 1, "value=" + "L".repeat(3_000));
+    fleet.assertCell("spilled", 1, "value=" + "S".repeat(200_000));
+    fleet.assertCell("large", 1, "value=" + "L".repeat(3_000));
     for (int index = 0; index < SMALL_CELL_COUNT; index++) {
       String cellId = "small-" + index;
       for (String key : List.of("claimed", "unclaimed")) {
@@ -195,7 +187,7 @@ final class StorageFormatTest {
         assertThat(fleet.sendCommand(cellId, "requireEntry", body, "present-" + key).body())
             .isEqualTo("{\"length\":1}");
       }
-      assertCell(cellId, 5, "claimed=12", "phases=first;", "unclaimed=12");
+      fleet.assertCell(cellId, 5, "claimed=12", "phases=first;", "unclaimed=12");
     }
     // A node adds its classes, and must derive the members and fingerprint that the release did.
     RecordedSchema upgraded = decodeSchema(fleet.downloadBucket());
@@ -215,7 +207,7 @@ final class StorageFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {REVISION_ONE_ARCHIVE, REVISION_ONE_ARCHIVE_83C3B02})
+  @ValueSource(strings = {REVISION_ONE_ARCHIVE, REVISION_ONE_ARCHIVE_0_2_0})
   void revisionOneArchiveHasEveryAddition(String archive) throws IOException {
     BucketSnapshot bucket = readArchive(archive);
     Lease recovered = bucket.listLeases(LeaseState.RECOVERED).getFirst();
@@ -243,20 +235,6 @@ final class StorageFormatTest {
     fleet.startNodes("n4", "n5");
   }
 
-  private void assertCellsWithoutAlarm() {
-    for (int index = 0; index < SMALL_CELL_COUNT; index++) {
-      assertCell("small-" + index, 5, "phases=first;inline;roll-up;shared-log;own-log;");
-    }
-    assertCell("typed", 2, EXPECTED_ROW.formatted(-1), EXPECTED_ROW.formatted(1));
-    assertCell("large", 1, "value=" + "L".repeat(3_000));
-    assertCell("layered", 4, "new=" + "N".repeat(40_000), "old=" + "O".repeat(200_000));
-    assertCell("deleted", 2);
-    assertCell("recreated", 3, "new=" + "R".repeat(40_000));
-    assertCell("sender", 2);
-    assertCell("receiver", 1, "blocked");
-    assertCell("never-written", 0);
-  }
-
   private void assertStoredReplies(String cellId) {
     int expectedLength = 0;
     for (String phase : PHASES) {
@@ -268,19 +246,6 @@ final class StorageFormatTest {
           .containsEntry("Cell-Version", Integer.toString(PHASES.indexOf(phase) + 1));
     }
     assertThat(fleet.sendCommand(cellId, "deleteCell", "", "first").status()).isEqualTo(422);
-  }
-
-  private void assertCell(String cellId, int expectedVersion, String... expectedLines) {
-    Response response = fleet.dumpState(cellId);
-    assertThat(parseLines(response)).as(cellId).containsExactly(expectedLines);
-    assertThat(response.headers())
-        .as(cellId)
-        .containsEntry("Cell-Version", Integer.toString(expectedVersion));
-  }
-
-  private static List<String> parseLines(Response dump) {
-    assertSuccess(dump);
-    return dump.parseJson().get("lines").valueStream().map(JsonNode::asString).toList();
   }
 
   private static boolean hasUncheckpointedLargeRecord(BucketSnapshot bucket, Lease lease) {
@@ -302,10 +267,5 @@ final class StorageFormatTest {
         .map(LogRecord::getSequence)
         .filter(sequence -> sequence > lease.getRollUpsList().getLast().getLastSequence())
         .toList();
-  }
-
-  private static BucketSnapshot readArchive(String fileName) throws IOException {
-    return BucketSnapshot.readArchive(
-        StorageFormatTest.class.getResourceAsStream("/buckets/" + fileName));
   }
 }
