@@ -66,6 +66,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One node's wrong `Date` moved the history's clock for the whole fleet](history/epoch-ahead.md)
 - [Parts of the history outlived their retention](history/late-erasure.md)
 - [A long map key stopped the PostgreSQL sink](history/sink-long-key.md)
+- [A refused restore named only one of its external effects](history/first-refusal-only.md)
 
 ## Erasure and cleanup
 

@@ -113,6 +113,29 @@ class HistoryCommandsIT {
     assertThat(tooEarly.stderr()).contains("the history reaches from");
   }
 
+  @Test
+  void refusalNamesBothMessagesAndTasksSinceRestoredTime() throws IOException {
+    fleet.close();
+    fleet = new NotebookFleet(directory, 1, NotebookFleet.EXAMPLE_JAR, List.of());
+    fleet.setBucketUrl(LIVE_URL);
+    fleet.startNodesWithHistory();
+    fleet.retryRequest("inventory/tea/addStock", "{\"quantity\": 1}");
+    fleet.retryRequest("cart/m7:a/addItem", "{\"sku\": \"tea\", \"quantity\": 1}");
+    String atFlag = "--at=" + awaitPresent();
+    awaitPresent();
+    String checkout = "{\"orderId\": \"1\", \"paymentToken\": \"card\"}";
+    assertThat(fleet.retryRequest("cart/m7:a/placeOrder", checkout).body()).contains("paymentId");
+    awaitPresent();
+
+    for (String dryRunFlag : List.of("--dry-run=true", "--dry-run=false")) {
+      CommandResult refused =
+          fleet.runCommand("restore", "--from", LIVE_URL, atFlag, "--id-prefix=m7:", dryRunFlag);
+      assertThat(refused.exitCode()).isEqualTo(1);
+      assertThat(refused.stderr())
+          .contains("from cart/m7:a to inventory/tea", "1 tasks of the selected cells have run");
+    }
+  }
+
   private void checkDoctorReportsMissingObjects() throws IOException, InterruptedException {
     assertThat(runSuccessfully("doctor").stdout()).containsPattern("ok +history +1 snapshots");
     List<String> keys = fleet.getBucket().listKeys();

@@ -4,6 +4,7 @@ import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.inspection.CellSelection;
 import io.cellfleet.cli.operator.Output;
 import io.cellfleet.core.operations.restore.CellSource;
+import io.cellfleet.core.operations.restore.RestoreException;
 import io.cellfleet.core.operations.restore.RestoreOptions;
 import io.cellfleet.core.operations.restore.RestorePlan;
 import io.cellfleet.core.operations.restore.RestoreRecordWriter;
@@ -68,7 +69,7 @@ final class CellRestorer implements RestoreRun.Listener {
       printSummary();
       checkPendingMessages();
     } else if (fleetFinalized) {
-      buckets.checkLaterEffects(plan, /* awaitPresent= */ false);
+      checkPendingMessages();
       restoreWithLocks();
       printSummary();
     } else {
@@ -84,8 +85,8 @@ final class CellRestorer implements RestoreRun.Listener {
   }
 
   private void checkPendingMessages() {
-    plan.checkBoundary();
-    buckets.checkLaterEffects(plan, /* awaitPresent= */ false);
+    RestoreException.runChecks(
+        plan::checkBoundary, () -> buckets.checkLaterEffects(plan, /* awaitPresent= */ false));
     if (!fleetFinalized) {
       plan.checkNoResends();
     }

@@ -91,7 +91,8 @@ public final class RestoreCommand implements Runnable {
 
   @Option(
       names = "--allow-external-effects",
-      description = "Go on although messages cross between restored cells and others.")
+      description =
+          "Go on although messages cross between restored cells and others, or restored cells have tasks.")
   private boolean allowExternalEffects;
 
   @Option(names = "--abort", description = "End an interrupted restore, and unlock its cells.")

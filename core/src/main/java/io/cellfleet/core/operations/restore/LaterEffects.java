@@ -45,9 +45,12 @@ public final class LaterEffects {
 
   /** Throws {@link RestoreException} if there is any effect that the plan does not allow. */
   public void checkEffects() {
-    plan.checkBoundary(messages, describeCount(messages.size()) + "were sent since --at");
-    plan.checkTasks(
-        tasks.size(), describeCount(tasks.size()) + "have run since --at, which cannot be undone");
+    RestoreException.runChecks(
+        () -> plan.checkBoundary(messages, describeCount(messages.size()) + "were sent since --at"),
+        () ->
+            plan.checkTasks(
+                tasks.size(),
+                describeCount(tasks.size()) + "have run since --at, which cannot be undone"));
   }
 
   private static String describeCount(int count) {

@@ -85,8 +85,11 @@ public final class RestorePlan {
    * or a selected cell has a task.
    */
   public void checkBoundary() {
-    checkBoundary(pendingMessages, "were pending at the backup");
-    checkTasks(taskCount, "were pending at the backup, and would run again under their keys");
+    RestoreException.runChecks(
+        () -> checkBoundary(pendingMessages, "were pending at the backup"),
+        () ->
+            checkTasks(
+                taskCount, "were pending at the backup, and would run again under their keys"));
   }
 
   void checkTasks(long pendingCount, String description) {

@@ -73,13 +73,16 @@ public record RestoreRun(
   }
 
   private void checkLockedCells(CellLocker locker) {
-    plan.checkBoundary(
-        locker.getOutboxEntries().stream()
-            .filter(message -> !message.entry().getDelivered())
-            .toList(),
-        "are pending now");
-    plan.checkTasks(
-        locker.getTaskCount(), "are pending now, and would be dropped without an outcome");
+    RestoreException.runChecks(
+        () ->
+            plan.checkBoundary(
+                locker.getOutboxEntries().stream()
+                    .filter(message -> !message.entry().getDelivered())
+                    .toList(),
+                "are pending now"),
+        () ->
+            plan.checkTasks(
+                locker.getTaskCount(), "are pending now, and would be dropped without an outcome"));
     listener.onLocked(locker.getLockedCells().size());
   }
 
