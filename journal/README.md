@@ -185,6 +185,7 @@ To understand the design, read [shard ownership](shard-ownership.md), [the commi
 - [Large runs on one machine](one-machine-runs.md)
 - [A trial from the release archive](new-user-trial.md)
 - [A second trial: types, tracing, the edit loop and bulk commands](new-user-trial-format-2.md)
+- [The upgrade from 0.3.0, the fixtures of format 2, and the tutorial](release-upgrade.md)
 
 ## Measurements
 

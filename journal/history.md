@@ -133,6 +133,30 @@ A model that had not written the code read it against the manual, and forced the
 | A deleted cell's replies in a backup, after the cut has merged its changes | Held. The guess was that the merge drops the tombstone, but that is a value |
 | The deletion of a retained layer by a sweeper, a split or a fenced node | Only read, and none found. Every path passes `RetainedFiles` |
 
+## Undoing a bad deploy
+
+A model followed the runbook on three nodes from the release archive, with the example shop, ten merchants and the local store's 20-150 ms. The load was 30 operations a second:
+three quarters added an item with a unique name to one of 400 carts, and the rest filled a new cart and paid for it. The bad version stored ten times each quantity and took twice
+the stock, and answered 200. The load paused only while a check read every cell over HTTP and compared it with the log of replies. One run, on a busy machine.
+
+| Step | Result | Operations checked | Corrupt | Products with wrong stock |
+| --- | --- | --- | --- | --- |
+| `rollout --rollback` of the bad version, and a rollback by hand | The gate passed it. 59 and 57 s | 7,338 | 2,622 | 50 of 50 |
+| `restore --at --id-prefix m7: --delete-newer` | 40 s. 298 cells locked, 45 restored, 177 deleted | m7: 984 | 0 | 0 of 5 |
+| | The other merchants kept every write | 8,888 | 2,361 | 45 of 45 |
+| `restore --at --all --delete-newer` | 40 s. 3,432 cells locked, 444 restored, 2,046 deleted | 12,763, in 3,665 cells | 0 | 0 of 50 |
+
+In the end, all 3,505 operations from more than 2 s before the time or after the restore were present, all 7,869 from in between were undone, and no order was pending.
+Another 1,218 were within 2 s of the time or overlapped the restore, where both results are right. 171 checkouts got 410 `reply_discarded`. `doctor` found no damage.
+
+| Found | Answer |
+| --- | --- |
+| The dry run named 1 task, and the option that it advised also accepted 145 payments | [Fixed](bugs/history/first-refusal-only.md) |
+| **One card was charged twice.** Its checkout was between the reservation and the payment at the restored time. The restored handler scheduled the task again, and a new task has a new key | `--at` refuses without `--allow-external-effects`, since the first task has run. The runbook and the page on tasks now say what to do. A restore from a backup cannot see that task, and does not refuse. A key that is derived from the handler would prevent it, but was not built |
+| The runbook did not say how to find the time, or the payments to reconcile | It now names the log line, and saves `changes` first. That output had all 302 payments of m7 |
+| Its `history status` lacked `--bucket`, and its commands were refused, because every shop with payments needs the option | The steps now check the dry run first |
+| It said that cells which are created during the restore are kept | They can be deleted until all cells are locked. Corrected |
+
 ## What went wrong
 
 - With random page sizes from 100 bytes on, three of 40 simulated consumers missed changes at the end. They paused for up to 20 s after each page. Pages now begin at 4 KiB, and a consumer with a backlog does not pause in the last phase.

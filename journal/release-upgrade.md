@@ -1,0 +1,49 @@
+# The upgrade from 0.3.0, the fixtures of format 2, and the tutorial
+
+A model did each of these as a user would, with unpacked release archives outside any checkout.
+
+## Upgrading a fleet under load
+
+Three nodes with TLS and tokens ran as in the tutorial of 0.3.0 (60a4fa4), on that release's local store with 20-150 ms of latency. The application was its starter project, unchanged and
+built once. The load used its Java client, in one process from start to end.
+
+The load was open-loop, at 100 operations a second, each of one to three requests: deposits, reads and transfers on 2,000 accounts of uneven popularity, rejected overdrafts, repeats with the same key, one account that all
+share, transfers by alarms up to 90 s ahead, and deletions. Each reply was compared with a model: exactly, except for the shared account and the receivers of transfers, which had bounds.
+Latency counts from the scheduled time. The five cores were shared with other work, so the latencies show only that no step stands out.
+
+### First run, on 826cd9d0
+
+| Phase | Operations | Exceptions | Wrong answers | p50 | p99 | Maximum |
+| --- | --- | --- | --- | --- | --- | --- |
+| Cold nodes and client | 4,540 | 0 | 0 | 360 ms | 16 s | 19 s |
+| 0.3.0 | 3,520 | 0 | 0 | 173 ms | 617 ms | 822 ms |
+| `backup` of 0.4.0, 188 s | 19,900 | 0 | 0 | 154 ms | 548 ms | 961 ms |
+| Upgrade, 44 s | 4,860 | 0 | 0 | 174 ms | 648 ms | 1.3 s |
+| 0.4.0, postponed | 2,540 | 0 | 0 | 150 ms | 557 ms | 961 ms |
+| Rollback, 41 s | 4,540 | 0 | 0 | 164 ms | 599 ms | 985 ms |
+| 0.3.0 again | 3,380 | 0 | 0 | 161 ms | 561 ms | 689 ms |
+| Upgrade with the `rollout` of 0.3.0, 42 s | 4,540 | 0 | 0 | 171 ms | 659 ms | 1.8 s |
+| `finalize`, 12 s | 1,580 | 0 | 0 | 139 ms | 681 ms | 1.3 s |
+| Finalized, with the operations that the kill interrupted | 5,640 | 0 | 0 | 93 ms | 361 ms | 23 s |
+| SIGKILL of all nodes, and their start | 3,520 | 0 | 0 | 2.1 s | 21 s | 25 s |
+
+After the last alarm, all nodes were killed again. All 4,960 accounts then had the expected balance, and `doctor` found no damage. `doctor` of 0.3.0 accepted the backup, and the bucket after the rollback.
+After the finalization, a node of 0.3.0 exited with the documented error. The old starter's source built against 0.4.0 and passed its 3 tests, with only `cellfleet.version` and the repository's path changed.
+
+| Found | Answer |
+| --- | --- |
+| The backup waited 168 s, because the load deletes cells | As designed. The upgrade guide had not said so |
+| After a rollback, the bucket's rollout record stays at "running, 2 of 3", because no node of 0.3.0 can store its end. `status` showed that after an upgrade by other means | Left, since the next `rollout` replaces the record |
+| Through a node of 0.3.0, `status` and `finalize` name only that node as running the previous release | Left. That node does not report its peers' releases |
+
+## The fixtures of format 2
+
+`format-2.zip` (171 KiB) is a crashed fleet of four nodes, and `format-2-backup.zip` (57 KiB) its incremental backup at a past time. Nodes wrote them in `FixtureGenerator`, which stalls chosen store requests
+to leave the states that normally last milliseconds: a logged transfer and a prepared claim whose records are unwritten, a batch that exists only compressed, and one that exists only in marks.
+The generator itself writes the rollout's JSON and one restore's lock, through a node. The fixtures lack a `lost_key`, an extended lease and a call's receipt.
+
+Three guesses were wrong:
+
+- A mark alone does not commit a write. So the write that is only in marks is an unacknowledged one.
+- The first snapshot of a history waits for checkpoints, which the fixture's tuning postpones for an hour. The generator restarts the nodes.
+- Opening the bucket two days later does not expire responses, because the monotonic clock must agree. Repeats got 200 from the layers, and no key file was read. The generator now waits 215 s and forces a merge.
