@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +28,7 @@ class CopyScenarios extends LedgerScenario {
     runWithClients(
         List.of(javaClients),
         () -> {
+          List<Long> originalVersions = waitForWrittenCells(javaClients);
           copyBucket();
           NodeMonitor replaced = findLargestOwner(fleet.getNodes());
           fleet.getProcesses().killNodes(List.of(replaced));
@@ -38,6 +40,11 @@ class CopyScenarios extends LedgerScenario {
 
           List<Long> expected = readVersions(replaced, javaClients);
           results.expectAtLeast("lowest version in the copy", Collections.min(expected), 1);
+          results.recordCheck(
+              "versions before the copy, and in it",
+              originalVersions + " " + expected,
+              IntStream.range(0, expected.size())
+                  .allMatch(index -> expected.get(index) >= originalVersions.get(index)));
           // The pause may have ended any lease, but the copy must end none.
           List<String> incarnations = waitForLiveIncarnations(listOtherNodes(List.of(replaced)));
           // The history has no such writes, so its check fails if one reaches the original.
@@ -65,6 +72,19 @@ class CopyScenarios extends LedgerScenario {
           copy.destroyForcibly().waitFor();
           ScenarioRunner.restartNodes(fleet, List.of(replaced));
         });
+  }
+
+  /** Returns the cells' versions once none is 0. The clients choose their cells at random. */
+  private List<Long> waitForWrittenCells(LedgerClients clients) throws Exception {
+    NodeMonitor node = fleet.getNodes().getFirst();
+    for (int index = 0; index < LedgerClients.CELL_COUNT; index++) {
+      String path = "ledger/" + clients.getCellId(index) + "/getSummary";
+      Polling.waitUntil(
+          path + " shows a write",
+          Duration.ofMinutes(1),
+          () -> sendToNode(node, path, "").version() > 0);
+    }
+    return readVersions(node, clients);
   }
 
   /** Pauses all nodes meanwhile, so the copy is a snapshot whose leases are live. */
