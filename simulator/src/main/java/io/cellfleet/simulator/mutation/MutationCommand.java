@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -35,6 +36,9 @@ import picocli.CommandLine.Parameters;
     sortOptions = false)
 final class MutationCommand implements Callable<Integer> {
   private static final Path REPOSITORY = Path.of("");
+  private static final String SEED_FILE = "simulator/mutation-seeds.txt";
+
+  private record Detection(long seed, String summary) {}
 
   /** A missed deadline may be unrelated to the mutation, so by default only these count. */
   private static final List<String> SAFETY_INVARIANTS =
@@ -66,6 +70,11 @@ final class MutationCommand implements Callable<Integer> {
   private int detectionTarget = 1;
 
   @Option(
+      names = "--record-seeds",
+      description = "Store each detecting seed in " + SEED_FILE + ", where later runs start.")
+  private boolean recordsSeeds;
+
+  @Option(
       names = {"-h", "--help"},
       usageHelp = true,
       description = "Print this message.")
@@ -88,22 +97,25 @@ final class MutationCommand implements Callable<Integer> {
     }
     // Logging must be initialized before several copies of the simulator use it at once.
     TraceAppender.disableLogging();
+    var seeds = new RecordedSeeds(REPOSITORY.resolve(SEED_FILE), knownNames);
     List<Boolean> detected =
         mutations.stream()
             .filter(mutation -> names.isEmpty() || names.contains(mutation.name()))
-            .gather(Gatherers.mapConcurrent(mutations.size(), this::checkMutation))
+            .gather(
+                Gatherers.mapConcurrent(
+                    mutations.size(), mutation -> checkMutation(mutation, seeds)))
             .toList();
     long missedCount = detected.stream().filter(result -> !result).count();
     System.out.printf("mutations=%d missed=%d%n", detected.size(), missedCount);
     return missedCount == 0 ? 0 : 1;
   }
 
-  private boolean checkMutation(Mutation mutation) {
+  private boolean checkMutation(Mutation mutation, RecordedSeeds seeds) {
     try {
       Path classDirectory = Files.createTempDirectory("cellfleet-mutant");
       try (var loader = new MutantLoader(classDirectory)) {
         mutation.compileInto(REPOSITORY, classDirectory);
-        return searchSeeds(mutation, loader.createRunner());
+        return searchSeeds(mutation, loader.createRunner(), seeds);
       } finally {
         MoreFiles.deleteRecursively(classDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
       }
@@ -115,32 +127,46 @@ final class MutationCommand implements Callable<Integer> {
     }
   }
 
-  private boolean searchSeeds(Mutation mutation, SeedRunner mutant)
-      throws InterruptedException, ExecutionException {
-    var detections = new ArrayList<String>();
+  private boolean searchSeeds(Mutation mutation, SeedRunner mutant, RecordedSeeds recordedSeeds)
+      throws InterruptedException, ExecutionException, IOException {
+    // A recorded seed would bias a measurement of the detection rate.
+    LongStream firstSeeds =
+        detectionTarget == 1
+            ? recordedSeeds.findSeed(mutation.name()).stream()
+            : LongStream.empty();
+    long[] seeds =
+        LongStream.concat(firstSeeds, LongStream.range(0, seedBudget)).distinct().toArray();
+    var detections = new ArrayList<Detection>();
     int seedCount = 0;
-    while (seedCount < seedBudget && detections.size() < detectionTarget) {
+    while (seedCount < seeds.length && detections.size() < detectionTarget) {
       // Most mutations fail within a few seeds, so batches start small.
-      int endSeed = Math.min(seedBudget, seedCount + Math.clamp(seedCount / 4, 1, 4 * threadCount));
-      List<Future<Optional<String>>> batch =
-          LongStream.range(seedCount, endSeed)
+      int endIndex =
+          Math.min(seeds.length, seedCount + Math.clamp(seedCount / 4, 1, 4 * threadCount));
+      List<Future<Optional<Detection>>> batch =
+          Arrays.stream(seeds, seedCount, endIndex)
               .mapToObj(seed -> workers.submit(() -> detectMutation(mutation, mutant, seed)))
               .toList();
-      for (Future<Optional<String>> result : batch) {
+      for (Future<Optional<Detection>> result : batch) {
         result.get().ifPresent(detections::add);
       }
-      seedCount = endSeed;
+      seedCount = endIndex;
     }
     System.out.printf(
         "%-34s %2d of %4d seeds  %s%n",
         mutation.name(),
         detections.size(),
         seedCount,
-        detections.isEmpty() ? "MISSED" : detections.getFirst());
+        detections.isEmpty()
+            ? "MISSED"
+            : "seed=" + detections.getFirst().seed() + " " + detections.getFirst().summary());
+    if (recordsSeeds && !detections.isEmpty()) {
+      recordedSeeds.recordSeed(mutation.name(), detections.getFirst().seed());
+    }
     return !detections.isEmpty();
   }
 
-  private static Optional<String> detectMutation(Mutation mutation, SeedRunner mutant, long seed) {
+  private static Optional<Detection> detectMutation(
+      Mutation mutation, SeedRunner mutant, long seed) {
     String modeName = mutation.mode().name();
     List<String> focusNames = mutation.focus().stream().map(Choice::name).toList();
     return mutant
@@ -150,6 +176,6 @@ final class MutationCommand implements Callable<Integer> {
                 || SAFETY_INVARIANTS.stream().anyMatch(summary::startsWith))
         .filter(
             _ -> new MutantLoader.LocalSeedRunner().runSeed(seed, modeName, focusNames).isEmpty())
-        .map(summary -> "seed=" + seed + " " + summary);
+        .map(summary -> new Detection(seed, summary));
   }
 }
