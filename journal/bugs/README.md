@@ -14,6 +14,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An earlier lease let a paused former owner serve stale reads](damage/revived-owner.md)
 - [The repair of an earlier lease lost writes](damage/sweep-of-earlier-lease.md)
 - [A node on a synchronized copy joined the original fleet](damage/synchronized-bucket.md)
+- [A node did not retire while it repeated recoveries that failed](damage/stop-during-failed-recoveries.md)
 - [An earlier version went unnoticed if its successor's writer crashed before the mark](damage/unmarked-version.md)
 - [One object that MinIO could not read stopped or throttled a whole node](damage/unreadable-objects.md)
 
