@@ -47,3 +47,17 @@ Three guesses were wrong:
 - A mark alone does not commit a write. So the write that is only in marks is an unacknowledged one.
 - The first snapshot of a history waits for checkpoints, which the fixture's tuning postpones for an hour. The generator restarts the nodes.
 - Opening the bucket two days later does not expire responses, because the monotonic clock must agree. Repeats got 200 from the layers, and no key file was read. The generator now waits 215 s and forces a merge.
+
+The test fails if recovery ignores the batches in marks; other mutations were not tried. Between the commit that wrote the fixtures and the release candidate d298c63f, no `.proto` file and nothing under `core/.../storage` changed.
+
+## The tutorial
+
+A script extracted every command from the archive's own `docs/tutorial.md` and ran it in the unpacked archive. Only Maven's local repository was redirected. The script also repeated the checkout, fetched both pages, killed `node-1` and
+sent SIGINT to `dev`, as the text describes. A model compared each output with the text. No browser was used.
+
+| Archive | Result |
+| --- | --- |
+| From before 650d01f1 | **The stream ended at once with `owner_unavailable`.** That commit had already fixed the regression. `init` also warned that the store refused connections, so the tutorial now waits for the store |
+| The release candidate, d298c63f | Every command succeeded, with the outputs in the text. The stream had 5, 3, 0 and 3, and an event can precede its command's reply. The deploy and its rollback took 65 and 87 s on a busy machine |
+
+The archive lacked nothing that the tutorial needs.
