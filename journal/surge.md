@@ -20,3 +20,5 @@ This is **a simulation**, one seed each, by the program of [the shorter turn](de
 | At most three state transfers | **98** | 1.11 | 1.00 |
 
 The target of 120 s leaves 0.35 s more per node, which an `ssh` command or a slow network would use up. With each start in sequence before the next drain, it took 119 s.
+
+On noisy real machines, this design [took 200 s](where-time-goes.md#release-040-against-030), of which 153 s were drains.

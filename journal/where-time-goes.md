@@ -162,3 +162,38 @@ No promise was broken in 16.7 million operations, no node was fenced, and two re
 
 Clients now pace their calls to the writer, and a writer's own load no longer marks it as slow. Neither has run at this size, which saturates one machine of 32 cores.
 No two releases have run on the same machines either. What are the deploy's figures now, how do they compare with 60a4fa4's there, and does a surge of 60 take under 120 s?
+
+### The table
+
+One run of each, in this order on the same 60 VMs, each with a new bucket. The release is 6e94edc8, which differs from 0.4.0 only in the code of restores. **The machines were the noisiest so far,
+and their steal changed between the runs.** In the last run one of the five generators saturated, so that run has two columns. Latencies are in ms.
+
+| | 60a4fa4, 15 nodes | This release: a surge | A whole deploy: all generators | The other four, with 76% of the load |
+| --- | --- | --- | --- | --- |
+| Write p50 / p99 / p99.9 | 160 / 334 / 542 | 84 / 308 / 1,330 | **97 / 4,362 / 22,676** | 90 / 317 / 654 |
+| Read p50 / p99 / p99.9 | 99 / 281 / 506 | 63 / 272 / 1,183 | 72 / 4,399 / 22,888 | 66 / 234 / 599 |
+| Writes in the steady step before | 146 / 242 / 303 | 80 / 217 / 305 | 112 / 311 / 426 | |
+| Slowest request | 3,179 | 4,682 | 58,130 | 2,732 |
+| Refusals: by a node; not sent | 1,266; 0 | 7,664; 868 | 1,117; 656,222 | 886; 0 |
+| Running nodes fenced | 1 | 1 | 1 | |
+| Duration; per node, s | 156; 10.4 | 200; 3.3 | 495; 8.3 | |
+| Moves per cell | | 1.25 | 1.50 | |
+| Store writes/s; dollars a day | 701; 313 | 940; 444 | 894; 422 | |
+| Steal of the median machine; of the worst, % | 12; 54 | 11; 37 | 20; 65 | |
+| Schedule lag p99; probe p99.9 | 24; 213 | 13; 171 | 1,960; 6,205 | 8; 164 |
+
+**The last run's checker reports 87 violations of promise 4.** One generator sent all of them within one second, to 28 nodes, while its VM had about 60% steal. For 78 of them the node
+reported at most 393 ms, and it did not report the other nine as slow. So they waited on the generator's machine or its tunnel. The other promises held in 18.0 million operations, which ended with
+SIGKILL to every node and a read-back; all were ready again after 19 s. The other two runs broke no promise, in 8.0 and 8.7 million. There was no time to repeat the last run with another generator.
+
+### The answer
+
+1. **Every latency target is missed, and the tail is no better than 60a4fa4's on these machines.** The median is 44% lower, and the store's stage takes 70 ms on average. With different steal and one run each,
+   the tails do not rank the releases. Whether the targets hold on machines with their own cores is still open.
+2. **Slow machines set the tail.** On the four generators, the forward had the largest excess in 43% of the slowest 0.1% of writes; the queue, the entry and the log's hop in 14-17% each; the store and handoffs in 1% each.
+3. **Slow nodes cause the extra moves.** The deploy logged 1,001 moves for drains, and 483 away from slow nodes.
+4. **Each fenced node had joined a second before.** Two were on VMs with 50-55% steal, and the surge's shared its VM with its predecessor. Two more were fenced in this release's preloads, at 60-63% steal.
+5. **The surge misses 120 s because its drains are serial.** With six successors ahead, a successor was ready 6.7 s before its turn at the median. The drains took 153 s in all, 2.3 s at the median against a simulated mean of 1.1, and the gate 28 s.
+   Each successor started on its predecessor's VM, and one draining node owned 56% of the slowest 0.1% of writes. A script on each machine ran the surge in the order of `bench`, so it did not test `rollout`.
+6. **A turn of the deploy** took 7.7 s at the median: 2.1 for the drain, 0.6 for the exit, 2.0 for the JVM and 2.5 for the join.
+7. Nodes still left a shared log about 9,000 times in each preload, because its writer refused a batch.
