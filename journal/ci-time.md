@@ -1,7 +1,7 @@
 # The time of CI
 
 **Result.** CI takes 14 min 57 s instead of 26 min 50 s, with more checks. It is now bound by CPU time, and has no margin below 15 minutes.
-`bin/test fast` takes 100 s from a clean checkout.
+`bin/test fast` takes 100 s from a clean checkout. CI later grew to 28 minutes, and now [records the mutations' seeds](#recorded-seeds).
 
 ## Stages
 
@@ -45,3 +45,21 @@ The clock, join and gateway scenarios, two of finalization, 32 mutations and the
 
 The cores were 84-96% busy from the second minute to the thirteenth, so more fleets at once would only slow each other. I did not divide that time among
 the stages. My guess is that most of it goes to nodes that start and warm up, in the scenarios and the process tests.
+
+## Recorded seeds
+
+With 191 mutations, b5a34c76 took 28-29 minutes, and the mutations ended last. Then the machine's host began to steal 35-50% of its CPU time. The stage `build` took 216 s instead of 61, and `tests`
+2,683 s, beside other work. The search of the mutations alone used over 260 CPU-minutes there, so a run could have exceeded CI's limit of 90 minutes.
+
+| Option | Verdict |
+| --- | --- |
+| Check only the mutations of changed files | A change elsewhere can mask a mutation, which has happened |
+| The optimizing compiler for long searches | Each mutation has its own classes, so it helps only the last few. Not measured by itself |
+| **Try the seed that detected the mutation last time first** | Chosen. The seed must still fail with the mutation and pass without it, and the search follows if it does not |
+
+A search from seed 0 needs at least 2,234 seeds, of which three mutations take 1,103. With recorded seeds it needs 191. I had expected every change to the core to alter all executions, and had rejected
+this for that reason. But the two seeds that I could compare, 708 and 175, still detected their mutations after all the fixes before 0.4.0. A change that adds a timer or a random draw will still need `--record-seeds`.
+
+## Two cores
+
+`bin/test` passed in a fresh clone of b5a34c76 on two cores of that host, with a filled Maven repository. It took 73 minutes, for 3,640 tests, of which 90 were skipped as expected failures or for want of an optional tool.
