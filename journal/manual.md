@@ -40,7 +40,7 @@ The other issues under load have no deterministic test. They depend on CPU time,
 KI-21 was retired before the release. It said that filling a fleet with 120,000 cells took 14 minutes and timed out. In one run each on overloaded cores, that now took under 8 minutes and passed, and 60,000 cells took 4.5.
 Nobody traced the cause; paged cells probably removed it.
 
-KI-32 and KI-33 had been recorded only as cautions in the runbook and the page on tasks. They repeat or lose an effect, so they are listed as bugs. That was noticed after the code was frozen, and neither has a test yet.
+KI-32 and KI-33 had been recorded only as cautions in the runbook and the page on tasks. They repeat or lose an effect, so they are listed as bugs. That was noticed after the code was frozen, and their tests were added afterwards.
 
 ## The examples
 

@@ -11,7 +11,7 @@ A model that had written none of the code read what was added last, and forced t
 | The keys of `doctor`, passed unchanged | **[Refused, for three causes](bugs/damage/accept-loss-refuses-listed-key.md)**, one of them without a way out. Fixed |
 | A fenced owner's or successor's sweep deletes the new layers | Read, held. They have the highest fenced generation, and a sweep of its own generation first confirms its lease |
 | A shard comes to name the failed node after the preview | Read, held. That node has no records of the later generation |
-| A wholly lost cell reuses a task's idempotency key | Read, held. Those keys are random. The cell does reuse its versions and message numbers, so a receipt that its receiver still has would drop a new message with that number |
+| A wholly lost cell reuses a task's idempotency key | Read, held. Those keys are random. But it reuses its message numbers: **open as KI-33.** In virtual time, a message was dropped about 25 s after the first with its number, and delivered if sent 240 s later |
 
 An operator's script then ran `doctor` and `accept-loss` on three nodes and 600 cells, beside 12 writers, on four cores. Each write appended a token, and 1% had 40 KB. Objects were deleted, truncated or had
 a bit flipped, at random. Afterwards each cell that was not named had to have every acknowledged token. A named one could lack only one run of writes after its `retainedVersion`, and no version could repeat.
@@ -23,9 +23,11 @@ a bit flipped, at random. Afterwards each cell that was not named had to have ev
 | A deleted ownership record | 595 | 5 | 0 | 0 |
 | Four layers, of which one was still needed. The command was killed and repeated | 594 | 0 | 6 | 0 |
 | 837 segments, after a crash of all nodes | 0 | 554 | 46 | 0 |
+| 40 marks, after a crash of all nodes, on the release candidate | 0 | 600 | 0 | 0 |
+| 12 objects under `records/` again, on the release candidate. The command took all of `doctor`'s keys, and was killed and repeated | 271 | 228 | 101 | 0 |
 
-Each row is one run. An earlier run of the second row ended at the refused keys, and the last row passed only after the fix of its preview. The command took 10-37 s, and 2 minutes for the segments.
-Damaged marks, shared uploads and cells with messages were not tried.
+Each row is one run. The second and fifth rows passed only without two refused keys each, and the fifth only after the fix of its preview. The command took 10-37 s, and up to 2 minutes for segments or marks or on a saturated machine.
+Shared uploads and cells with messages were not tried.
 
 ## The log
 
@@ -45,8 +47,8 @@ Damaged marks, shared uploads and cells with messages were not tried.
 | The rank reorders a cell's changes across a handoff, a claim, a split or a shard's return | Read, held. Each path passes the epoch on before the first change, and a child of a split has its parent's generation |
 | History begins during a handoff, so that an owner's first epoch is 0 | Read, held. A previous owner with an epoch would have passed it on |
 | A manifest omits a joining node's chunk, or a page's cursor skips a part | Read, held |
-| Four consumers on a heap of 128 MiB | Held, for 96 pages. Their reads are still outside the memory plan |
-| Consumers that do not read their pages | **[Ended the node](bugs/history/unsent-pages.md)** in one of two runs. Fixed |
+| Four consumers on a heap of 128 MiB | Held, in every run of 48 pages. Their reads are still outside the memory plan |
+| Consumers that do not read their pages | **[Ended the node](bugs/history/unsent-pages.md)** with 128 MiB. Fixed |
 
 ## The three known wrong answers
 
@@ -74,3 +76,14 @@ Each was compared with its version at ceed451f, or at 0.3.0 for the last two row
 | Both `HistoryChecker`s, `AttemptChecker`, `InitialDates`, `BoundedOwnershipRecords`, `DrainDeadline`, and the scenarios of clocks, gateways, joins and staging | As strict or stricter |
 
 The independent checker's rule for a cancelled prepared claim is sound: a successor that had served before its cancellation would still break the rules for `Cell-Owner` or for the start of a generation.
+
+## The last changes
+
+The changes that followed this review were read for wrong answers, and none was found: checkpoints during a drain, the rules for a mass start, the readiness of a node with one peer, a stream's first deadline and a restore's refusals.
+The changes to `CorruptionScenarios`, `JoinScenarios`, `CopyScenarios`, `ProbeClient` and the mutations' seeds are as strict as before.
+
+| Rule of the independent checker | Verdict |
+| --- | --- |
+| Any 412 was accepted | **Too loose.** It now reports a 412 whose tag was still current afterwards |
+| A shared upload's first reference makes all its changes count as durable | An early answer for one of the others would pass |
+| A past time may have an entry that was stored over 2 s later, if its command had been sent and a fault held the PUT | Looser than its first version, which was wrong: the history dates a change by its execution. Under a fault, a message that ran too late would pass |

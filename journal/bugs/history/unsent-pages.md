@@ -2,8 +2,12 @@
 
 **Found by** a model that checked the feed's memory on one node with a heap of 128 MiB.
 
-**How it showed.** Four consumers that read their pages did no harm, in 96 pages. Then up to 80 requested a page of 3 MiB each, and read only its first bytes. The node's process ended; its log was not kept.
-In a second run the pages had 2 MiB, which probably fit the kernel's socket buffers, and the node survived.
+**How it showed.** Four consumers that read their pages did no harm. Then up to 150 requested a page of a few MiB each, and read only its first bytes.
+
+| Heap | Before the fix | Afterwards |
+| --- | --- | --- |
+| 128 MiB | The node exited in two of three runs. The one kept log has an `OutOfMemoryError`, at the 29th consumer | It survived one run, in which no page was refused, so its pages may have been small. Two more runs reached the script's time limit on a saturated machine, as did one before the fix |
+| 512 MiB | All 150 got 200, and the node survived | 11 got 200 and 139 got 429. Commands were served, and so was the feed once those connections had closed |
 
 **Cause.** The limit of four requests ended when a page was encoded. An unsent page counted against the budget of results, but the feed never checked that budget.
 
