@@ -139,6 +139,18 @@ the median VM is under 15% idle: each node opens 599 connections and learns 1,20
 **What the rules cost.** For 90 s after such a start, a paused or lost node keeps its cells until its lease expires, which is 3-6 s instead of 1 s, and longer on a congested store. A node that is cut off from its peers
 keeps them until `IsolationDetector` gives them away. A killed process is still fenced at once.
 
+## Simulated again for 0.4.0
+
+One seed of the release candidate, by `simulator/scale --nodes 600 --shard-depth 13 --quiet-seconds 1 --rate 10 --steady-seconds 8 --phases steady,crash_third`. Messages cost no time.
+
+| **Simulated**, 600 nodes | Result | Target |
+| --- | --- | --- |
+| A start | All shards served after 16.4 s | |
+| Steady write p50 / p99 / p99.9, ms; store writes/s | 84 / 135 / 154; 2,205 | |
+| A third crashes: all shards claimed; the slowest write | 2.9 s; 2.7 s. Earlier runs took 3.0-3.2 s | 3 s |
+
+No request failed, and no running node was fenced. The run took 18 minutes on a busy machine, so the simulated deploy and restart of 600 nodes, the 1,000 nodes and `sale` were not repeated.
+
 ## What remains
 
 - A node whose machine is starved is still fenced by a vote after 0.4 s. It answers too late to say that it is overloaded. That is the price of a takeover in one second.
