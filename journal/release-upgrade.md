@@ -36,6 +36,27 @@ After the finalization, a node of 0.3.0 exited with the documented error. The ol
 | After a rollback, the bucket's rollout record stays at "running, 2 of 3", because no node of 0.3.0 can store its end. `status` showed that after an upgrade by other means | Left, since the next `rollout` replaces the record |
 | Through a node of 0.3.0, `status` and `finalize` name only that node as running the previous release | Left. That node does not report its peers' releases |
 
+### Second run, on the release candidate d298c63f
+
+This followed `docs/upgrading.md`, with the `rollout` of 0.4.0 throughout, and added a return to 0.3.0 after a crash of all nodes. `init` ran, but the tokens were not rotated.
+The machine was overloaded: just afterwards, its host took 53% of the CPU time. An exception means that the client gave up after its 30 s. The load then repeated the request, with the same key if its outcome was unknown.
+
+| Phase | Operations | Exceptions | Wrong answers | p50 | p99 | Maximum |
+| --- | --- | --- | --- | --- | --- | --- |
+| Cold nodes of 0.3.0, and a cold client | 3,660 | 6 | 0 | 24 s | 41 s | 46 s |
+| `backup`, 191 s | 19,120 | 0 | 0 | 203 ms | 7.2 s | 25 s |
+| Upgrade, 80 s | 10,420 | 0 | 0 | 241 ms | 2.2 s | 5.3 s |
+| Rollback, 75 s | 9,760 | 0 | 0 | 306 ms | 3.9 s | 8.7 s |
+| Upgrade, 82 s | 10,640 | 0 | 0 | 319 ms | 2.1 s | 4.7 s |
+| SIGKILL of all nodes, and a start of 0.3.0, ready after 30 s | 5,780 | 694 | 0 | 12 s | 39 s | 42 s |
+| Upgrade, 67 s | 7,360 | 0 | 0 | 275 ms | 1.5 s | 3.6 s |
+| `finalize`, 17 s, and `init` | 2,500 | 0 | 0 | 254 ms | 1.6 s | 2.8 s |
+| Finalized | 2,880 | 0 | 0 | 168 ms | 859 ms | 1.4 s |
+| SIGKILL of all nodes, and their start, ready after 27 s | 5,580 | 295 | 0 | 7.2 s | 35 s | 38 s |
+
+After a further kill, the clients of both releases read the expected balance of all 5,924 accounts, and `doctor` found no damage. The second upgrade replaced the rollback's stale record.
+One `status` after the finalization showed a closed gate, because a node "does not answer all of its peers". No request failed then, and the cause was not determined.
+
 ## The fixtures of format 2
 
 `format-2.zip` (171 KiB) is a crashed fleet of four nodes, and `format-2-backup.zip` (57 KiB) its incremental backup at a past time. Nodes wrote them in `FixtureGenerator`, which stalls chosen store requests
