@@ -189,6 +189,7 @@ To understand the design, read [shard ownership](shard-ownership.md), [the commi
 
 ## Measurements
 
+- [The figures of 0.4.0](release-figures.md)
 - [The baseline](baseline.md)
 - [Performance on one machine](single-machine-performance.md)
 - [Faults and growth on real machines](real-machines.md)

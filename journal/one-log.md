@@ -81,7 +81,7 @@ noise: a write also crosses a generator, an entry node, an owner and the store's
 `SegmentPacer` replays the last 1,024 PUT latencies at each of nine intervals, which needs no model of their distribution and sees
 their correlation. It minimizes the predicted latency plus a price for the PUT rate. A price that is proportional to the load would
 put `tenth` at 9 ms and add about 10 ms to its median, so the price follows the square root of the load.
-[Performance](../docs/performance.md#cost-against-latency) has the result.
+[Performance](release-figures.md#cost-against-latency) has the result.
 
 ## Considered and not built
 
