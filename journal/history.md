@@ -158,7 +158,7 @@ Another 1,218 were within 2 s of the time or overlapped the restore, where both 
 | It said that cells which are created during the restore are kept | They can be deleted until all cells are locked. Corrected |
 
 The corrected steps were then run on the release candidate d298c63f, and each worked as written. 2,253 of 6,246 operations were corrupt. The restore of m7 took 44 s, and left none of its 953 corrupt.
-That of the fleet took 43 s, and left none of 11,556, with no lost write and the right stock of all 50 products. Two checkouts that were in progress at the restored time were charged twice.
+That of the fleet took 43 s, and left none of 11,556, with no lost write and the right stock of all 50 products. Two checkouts that were in progress at the restored time were charged again by each restore that selected them, so the one of m7 was charged three times.
 
 ## What went wrong
 
