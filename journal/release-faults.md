@@ -1,6 +1,7 @@
 # The fault suite on 0.4.0
 
-`bin/test-faults all` had never run with its deadlines on the paired commits. It has 68 methods. **The first run is not complete,** and its machine was short of CPU time.
+`bin/test-faults all` had never run with its deadlines on the paired commits. It has 68 methods. **It still has no whole run:** two partial ones gave a verdict on 27 methods,
+on a machine that was short of CPU time. No history had a lost write or a wrong answer. Many deadlines were missed, and no run on an idle machine shows that they hold.
 
 ## First run
 
@@ -31,15 +32,64 @@ Three more were stopped without a verdict. One of them, `recoversCellOf30Mib…`
 - The start and preload of 120,000 cells took 472 s, and those of 60,000 took 269 s. The [earlier 844 s](one-machine-runs.md#the-whole-fault-suite) did not recur.
 - I suspected the recovery of the new, denser logs for the slow restarts. The timelines show that most of the time passes after the claims. Nothing in the runtime was changed for these misses, because no gain could have been measured at this steal.
 
+## In CI
+
+CI's 26 methods ran at eb49cd6f, for safety only: 24 passed. Both failures were races in a test's setup, on a slow machine.
+
+| Failed | Cause |
+| --- | --- |
+| `JoinScenarios` | The node joined without growing its heap, so the test waited in vain. Either the heap was large enough or no peer had reported its cells; the log does not say which |
+| `CopyScenarios` | Two ledgers were empty in the copy. It had only 20 writes to 12 random cells, for which chance predicts 2.3 empty ones |
+
+## Second run, on the release candidate
+
+Two fleets ran d298c63f on the same 12 cores for 38 minutes, mostly beside the mutation check. The load average was 35-200, and the steal 42-56%. The two fixed tests of CI came first, and then
+mostly scenarios that had never run. Of methods with variants, single ones were selected. **Of 18 scenarios, 11 passed and 7 failed.**
+
+| Failed | Check | Cause |
+| --- | --- | --- |
+| `JoinScenarios` | Service 21.0 s after the loss of all peers, and 13.5 s after the final restart | As in the first run; these logs were not read |
+| `UpgradeScenarios#finalizesWithoutFailover` | Service 13.4 s after the final restart | Probably the backlog; not traced |
+| `StagingScenarios#conservesMoneyInBackupsDuringCrashes` | Service 28.6 s after the restart; answers after 12 s; a transfer 1.6 s past its retry timeout | The backlog of a planned outage of three minutes. The scenario ended before it checked the backups, and **one cell was undecided** |
+| `survivesWrongMonotonicRate`, stopped clock of the log's writer | 11.2 s without service | No vote fenced it. Its lease expired after about 7 s, probably the longer expiry for a congested store. The recovery took 2.6 s |
+| The same, ten times too fast | 14.4 s without service | The node kept its lease and its shards, while it refused requests as overloaded and its store requests timed out. Its timeouts are a tenth as long |
+| `survivesCutFromPeers`, inbound connections of the log's writer | 10.4 s without service | The vote came about 10 s after the cut, and the claims 1.5 s later. I did not find out why the vote was late |
+| `dropsCommandsThatWaitedThroughLongPause` | 26 lost connections | The resumed node closed its connections, as it must, but after 1.8 s. The checker allows 1 s. No waiting command was applied |
+
+These passed: `CopyScenarios`; `CorruptionScenarios` with the ownership record and the layer; `DeletionScenarios`; `runsConcurrentDuplicatesOnceOnHotCell`; `restoresCellOnceUnderWritesAndCrashes`;
+`survivesLogWriterFaultsDuringUpgradeAndRollback`; `keepsLeaseThroughShortPauses`; `survivesWrongWallClock` with the log's writer an hour ahead; and `survivesCutFromPeers` with all traffic or the sent bytes of that writer.
+
+The first run's other failures were not repeated.
+
+## Without a verdict in either run
+
+| Class | Methods or variants |
+| --- | --- |
+| `AlarmScenarios` | `keepsAlarmsWhileRollbackRemovesTheirCellType`, stopped |
+| `CrashScenarios` | `deduplicatesForTwoMinutes…`; `recoversCellWith100000Writes` and `recoversCellOf30Mib…`, stopped |
+| `DrainScenarios` | `drainsBackToBackOnThrottledStore` |
+| `MemoryScenarios` | `…ThroughScaleOutAndDeploys` |
+| `OverloadScenarios` | Its only method |
+| `SharedLogScenarios` | `keepsWritesOfSeveralBusyLogs` |
+| `StagingScenarios` | `conservesMoneyInBackupsDuringDeploy`, `…InBackupThatWasPaused`, `…InBackupToFailingStore`, `exportsAcknowledgedWrites…`, `restoresCellOnce…BeforeFinalization` |
+| `StoreScenarios` | `survivesLongOutage` |
+| `TakeoverScenarios` | `keepsOneOrderWhileSlowNodeIsEvacuated` |
+| `UpgradeScenarios` | `rollsBackHalfwayThroughUpgrade`, `rollsBackAfterCrashOfAllUpgradedNodes` |
+| `ZombieScenarios` | The other 6 variants of `survivesCutFromPeers`, 4 of `survivesWrongMonotonicRate` and 3 of `survivesWrongWallClock` |
+| Those tagged `ci` | All 24 methods other than those of `JoinScenarios` and `CopyScenarios`. They ran only in CI, without most deadlines |
+| `SoakScenarios` | It is not part of `all` |
+
 ## Changed tests
 
-A model that had not written the first two changes found them as strict, and wrote the third.
+A second model wrote the third change. It read the others, and found each at least as strict.
 
 | Change | Reason |
 | --- | --- |
 | Only the incarnations that `accept-loss` reports may lose their lease, up to the runbook's number | The scenario forbade a documented effect |
 | A probe that cannot create its socket counts as not sent | No node is involved in that failure |
 | A cell that `accept-loss` does not name must have exactly its version, and one that had failed also its state | Any cell at version 0 passed |
+| `JoinScenarios` repeats a start that skips the heap growth, up to five starts. No run has needed that yet | A node need not grow its heap |
+| `CopyScenarios` waits for a write to every ledger, and the copy must have each version that was read before it | It assumed those writes after 5 s |
 
 ## Coverage of the newer faults
 
