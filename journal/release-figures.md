@@ -75,6 +75,17 @@ b5a34c76, three fleets at a time on cores 0-11, 12-21 and 22-31. The steal of th
 
 The fleet with the outage had a schedule lag of 646-796 ms at p99 in its worst step. The others had at most 8.
 
+## The baseline and workerd
+
+One round, with one seed and three fleets at a time. `tenth` had the scenario `warmup:15s,deploy`, and the others `warmup:25s,steady:15s,deploy` at 1,500 requests/s. None of the reports has a refusal.
+
+| Run | Cores | Steady writes | Deploy writes | Deploy reads | Seconds | Steal, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| `tenth`, b4c78e2 | 12 | | 88 / 166 / 244 / 432 | 89 / 167 / 246 / 348 | 32 | 2 |
+| `tenth`, d298c63f | The same 12 | | 56 / 93 / 118 / 190 | 40 / 71 / 98 / 152 | 36 | 0 |
+| 1,500/s, d298c63f | 8 | 55 / 86 / 97 / 107 | 64 / 138 / 197 / 257 | 45 / 114 / 168 / 296 | 41 | 0 |
+| 1,500/s, workerd with two threads per node | 12 | No report: a timeout of 275 s ended its read-back | | | | |
+
 ## Not run
 
 Time ran out before `sale-three` at full size, one cell at 200,000 requests/s, `bench/throughput`, `rumbold` on 60a4fa4, and the three alternating rounds against b4c78e2 and workerd.
