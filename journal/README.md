@@ -181,6 +181,7 @@ To understand the design, read [shard ownership](shard-ownership.md), [the commi
 - [Checking the promises with format 2](promise-check-format-2.md)
 - [Checking the promises of 0.4.0](release-check.md)
 - [The fault suite on 0.4.0](release-faults.md)
+- [The acceptance cases on 0.4.0](release-cases.md)
 - [A review of 0.4.0 before its release](release-review.md)
 - [Large runs on one machine](one-machine-runs.md)
 - [A trial from the release archive](new-user-trial.md)
