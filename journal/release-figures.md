@@ -55,6 +55,17 @@ A whole deploy would not have fitted the 15 minutes that a run had. In both, own
 The steady step collapsed, with 17,007 requests unanswered and a network probe of 2.1 s at p50. The deploy began after its backlog had ended, 90 s later. Its longest drain took 5.9 s, and it moved 0.65 of the cells.
 The event loops need 11 cores at a quarter of the rate and 15 at all of it, so most of their time does not grow with the rate. An idle fleet used 4.4 cores. The cause of that fixed part was not profiled.
 
+60a4fa4 ran once with the same steps and `deploy:10`, on another VM with at most 1% steal. It needs the same CPU time per request, so the fixed part is not new.
+It was slower at 15,000/s, at 22,500/s and in the deploy, but **it did not collapse in the steady step**. One run each cannot tell whether that is the release or the 4% steal.
+
+| Step | Writes | Refusals | Schedule lag p99 | CPU per request, µs | The same on d19407fc |
+| --- | --- | --- | --- | --- | --- |
+| 7,500/s | 132 / 820 / 1,058 / 1,454 | 0 | 104 | 2,810 | 2,789 |
+| 15,000/s | 161 / 427 / 802 / 1,004 | 0 | 15 | 1,621 | 1,599 |
+| 22,500/s | 167 / 451 / 573 / 838 | 0 | 16 | 1,055 | 1,069 |
+| 30,000/s | 188 / 652 / 901 / 1,233 | 0 | 98 | 793 | 786 |
+| `deploy:10` at 30,000/s, 127 s | 258 / 908 / 1,278 / 2,525 | 4,606 | 247 | 851 | 863 |
+
 ## Failures, a quiet fleet and a fast store
 
 b5a34c76, three fleets at a time on cores 0-11, 12-21 and 22-31. The steal of the three rounds was up to 2%, 4% and 0%. Faults were about 25 s apart. The cuts ran behind the relay.
@@ -77,7 +88,7 @@ The fleet with the outage had a schedule lag of 646-796 ms at p99 in its worst s
 
 ## The baseline and workerd
 
-One round, with one seed and three fleets at a time. `tenth` had the scenario `warmup:15s,deploy`, and the others `warmup:25s,steady:15s,deploy` at 1,500 requests/s. None of the reports has a refusal.
+The first round had one seed and three fleets at a time, and the second, in the last two rows, another seed and two fleets. `tenth` had the scenario `warmup:15s,deploy`, and the others `warmup:25s,steady:15s,deploy` at 1,500 requests/s. Only workerd's deploy had refusals: 324.
 
 | Run | Cores | Steady writes | Deploy writes | Deploy reads | Seconds | Steal, % |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -85,10 +96,12 @@ One round, with one seed and three fleets at a time. `tenth` had the scenario `w
 | `tenth`, d298c63f | The same 12 | | 56 / 93 / 118 / 190 | 40 / 71 / 98 / 152 | 36 | 0 |
 | 1,500/s, d298c63f | 8 | 55 / 86 / 97 / 107 | 64 / 138 / 197 / 257 | 45 / 114 / 168 / 296 | 41 | 0 |
 | 1,500/s, workerd with two threads per node | 12 | No report: a timeout of 275 s ended its read-back | | | | |
+| 1,500/s, d298c63f | 14 | 57 / 89 / 100 / 112 | 62 / 101 / 137 / 212 | 43 / 78 / 105 / 159 | 39 | 5-12 |
+| 1,500/s, workerd 1.20270101.1 with three threads per node | 18 | 236 / 471 / 567 / 765 | 313 / 7,516 / 11,256 / 18,989 | 159 / 7,258 / 10,863 / 15,000 | 55 | 5-14 |
 
 ## Not run
 
-Time ran out before `sale-three` at full size, one cell at 200,000 requests/s, `bench/throughput`, `rumbold` on 60a4fa4, and the three alternating rounds against b4c78e2 and workerd.
+Time ran out before `sale-three` at full size, one cell at 200,000 requests/s, `bench/throughput`, and the second and third rounds against b4c78e2 and workerd.
 The investigation of `dense` and the repeated `rumbold` took that time.
 
 ## Figures of earlier releases
