@@ -8,3 +8,6 @@ is reproduced in virtual time. The second is inferred from those limits.
 
 **Fix.** A node that gives its shards up checkpoints those that retain half of the budget. A shard's stream has a tenth of its bytes in flight, from 2 to 8 MiB.
 `LongDrainTest` fails without the first change. The [release's figures](../../release-figures.md) have the runs before and after.
+
+My first version ignored the limit on a shard's unmerged runs, and `PeakMemoryTest.failedHandoffsAddFewLayers` found 10 layers where it allows 7. Both kinds of checkpoint before a move now share that limit, so a drain
+whose handoffs keep failing can still get commands refused. On real processes the gain is not shown: only one deploy at 30,000 requests/s followed, without a refusal, and its longest drain still took 13 s.

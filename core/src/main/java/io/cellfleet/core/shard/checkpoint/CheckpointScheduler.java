@@ -169,6 +169,7 @@ final class CheckpointScheduler {
   private void shortenLog() {
     shards.listShards().stream()
         .filter(shard -> !shard.isBusy() && shard.getUncheckpointedBytes() > 0)
+        .filter(Checkpointer::allowsCheckpointBeforeMove)
         .filter(shard ->
             commitLog.countBytesFrom(shard.getFirstUncheckpointedSequence()) >= 2 * logTargetBytes)
         .sorted(Comparator.comparingLong(Shard::getFirstUncheckpointedSequence))

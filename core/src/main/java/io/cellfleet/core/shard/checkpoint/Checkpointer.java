@@ -14,6 +14,7 @@ import io.cellfleet.core.shard.memory.MemoryBudget;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.layer.CompactionPolicy;
 import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.state.CellChanges;
 import java.util.List;
@@ -28,6 +29,8 @@ import java.util.concurrent.CompletableFuture;
  * succeeded.
  */
 public final class Checkpointer {
+  private static final int MAX_UNMERGED_RUNS_BEFORE_MOVE = 6;
+
   private final TaskScope scope;
   private final LayerStore layers;
   private final OwnedShards shards;
@@ -90,6 +93,14 @@ public final class Checkpointer {
           keys.deleteDroppedRuns(keyUpdate.resultNow());
           counters.increment(Counters.Event.CHECKPOINTS);
         });
+  }
+
+  /**
+   * Returns false if {@code shard} has many unmerged runs. A shard whose handoffs keep failing
+   * would otherwise collect layers, which every later load has to read.
+   */
+  public static boolean allowsCheckpointBeforeMove(Shard shard) {
+    return CompactionPolicy.countUnmergedRuns(shard.getLayers()) < MAX_UNMERGED_RUNS_BEFORE_MOVE;
   }
 
   /** Returns the record of {@code shard} without the changes up to {@code sequence}. */

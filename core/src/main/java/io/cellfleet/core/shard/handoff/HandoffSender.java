@@ -13,7 +13,6 @@ import io.cellfleet.core.shard.checkpoint.IndexExchange;
 import io.cellfleet.core.shard.keys.KeyIndex;
 import io.cellfleet.core.shard.memory.MemoryBudget;
 import io.cellfleet.core.shard.ownership.Shard;
-import io.cellfleet.core.storage.layer.CompactionPolicy;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -42,12 +41,6 @@ public final class HandoffSender {
    * without them.
    */
   private static final int MAX_FAILED_TRANSFERS = 2;
-
-  /**
-   * A shard with this many unmerged runs is not checkpointed before an offer. Otherwise each failed
-   * handoff would add a layer, which every later load has to read.
-   */
-  private static final int MAX_UNMERGED_RUNS = 6;
 
   /** A target needs seconds to load larger filters, during which the shard's changes accumulate. */
   private static final long LARGE_FILTER_BYTES = 32 << 20;
@@ -135,7 +128,7 @@ public final class HandoffSender {
 
   private CompletableFuture<Void> checkpointIfLarge(Shard shard) {
     return shard.getUncheckpointedBytes() > checkpointBytes
-            && CompactionPolicy.countUnmergedRuns(shard.getLayers()) < MAX_UNMERGED_RUNS
+            && Checkpointer.allowsCheckpointBeforeMove(shard)
         ? checkpointer.checkpointShard(shard)
         : completedFuture(null);
   }
