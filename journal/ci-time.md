@@ -63,3 +63,5 @@ this for that reason. But the two seeds that I could compare, 708 and 175, still
 ## Two cores
 
 `bin/test` passed in a fresh clone of b5a34c76 on two cores of that host, with a filled Maven repository. It took 73 minutes, for 3,640 tests, of which 90 were skipped as expected failures or for want of an optional tool.
+
+`bin/cellfleet dev` built and started a fresh clone of d1917072, and the README's three requests gave its answer.

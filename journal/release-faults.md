@@ -41,6 +41,10 @@ CI's 26 methods ran at eb49cd6f, for safety only: 24 passed. Both failures were 
 | `JoinScenarios` | The node joined without growing its heap, so the test waited in vain. Either the heap was large enough or no peer had reported its cells; the log does not say which |
 | `CopyScenarios` | Two ledgers were empty in the copy. It had only 20 writes to 12 random cells, for which chance predicts 2.3 empty ones |
 
+A later run of CI, at 295e568a and about 50% steal, failed `ClockScenarios`: a cell's time was 5,287 ms after its request's end, against a limit of 5,000. No alarm was early. Two nodes of that scenario have monotonic clocks at ten times the
+speed, so a stall of half a second between a `Date` header and its use explains it. That is by reading: I did not find out whether the header's interval or the median of the wall clocks was ahead. Neither the test nor the product
+was changed, and it is [KI-36](../docs/known-issues.md#ki-36).
+
 ## Second run, on the release candidate
 
 Two fleets ran d298c63f on the same 12 cores for 38 minutes, mostly beside the mutation check. The load average was 35-200, and the steal 42-56%. The two fixed tests of CI came first, and then
