@@ -14,7 +14,7 @@ import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellId;
-import io.cellfleet.core.storage.state.CellSalvage;
+import io.cellfleet.core.storage.state.VersionFloor;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -274,7 +274,8 @@ class AcceptLossIT {
       long version = response.headers().firstValueAsLong("Cell-Version").orElseThrow();
       if (affected.containsKey(id)) {
         notes.subList(affected.get(id).path("retainedVersion").asInt(), notes.size()).clear();
-        assertThat(version).isGreaterThanOrEqualTo(CellSalvage.VERSION_INCREMENT);
+        assertThat(version)
+            .isGreaterThanOrEqualTo(VersionFloor.getFloor(VersionFloor.getNextFloorGeneration(1)));
       } else {
         assertThat(version).isEqualTo(notes.size());
       }

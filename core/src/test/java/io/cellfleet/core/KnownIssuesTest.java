@@ -3,30 +3,21 @@ package io.cellfleet.core;
 import static com.google.common.base.Preconditions.checkState;
 import static io.cellfleet.core.testing.TestFleet.buildCommand;
 import static io.cellfleet.core.testing.TestFleet.buildQuery;
-import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
-import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResult;
-import io.cellfleet.core.storage.bucket.Priority;
-import io.cellfleet.core.storage.ownership.OwnershipStore;
-import io.cellfleet.core.storage.ownership.ShardId;
-import io.cellfleet.core.storage.ownership.ShardOwner;
 import io.cellfleet.core.storage.state.Alarms;
-import io.cellfleet.core.storage.state.CellId;
-import io.cellfleet.core.storage.state.Outbox;
 import io.cellfleet.core.storage.state.Transaction;
 import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import org.junit.jupiter.api.Test;
@@ -38,8 +29,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * IllegalStateException}.
  */
 class KnownIssuesTest {
-  private static final ByteString LAST_MESSAGE_KEY = ByteString.copyFromUtf8("last");
-
   private final TestFleet fleet = new TestFleet();
   private final TestEnvironment environment = fleet.environment;
   private final NavigableMap<String, ByteString> objects = environment.store.objects;
@@ -121,69 +110,6 @@ class KnownIssuesTest {
     fleet.runSeconds(120);
 
     assertThat(node.getCounter("alarms_fired")).isZero();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "KI-33: A cell that was lost entirely reuses its message numbers",
-      withExceptions = AssertionError.class)
-  void deliversMessageOfCellThatWasLostEntirely() {
-    fleet.cellMethod =
-        (request, state) -> {
-          var transaction = new Transaction(state);
-          transaction.allowWrites();
-          if (request.getCommand() && request.getId().equals("sender")) {
-            Outbox.addMessage(
-                transaction,
-                OutboxEntry.newBuilder()
-                    .setType("type")
-                    .setId("receiver")
-                    .setMethod("method")
-                    .setArgument(request.getArgument()));
-          } else if (request.getCommand()) {
-            transaction.writeKey(LAST_MESSAGE_KEY, request.getArgument());
-          }
-          return new ExecutionResult.Returned(
-              requireNonNullElse(state.get(LAST_MESSAGE_KEY), ByteString.EMPTY),
-              transaction.takeMutations());
-        };
-    TestNode node = startNodeWithShards();
-    checkState(sendMessage(node, "first").equals("first"));
-    node.stop();
-    discardShardContent("sender");
-    TestNode successor = startNodeWithShards();
-    checkState(successor.sendRequest(buildQuery("sender")).getReply().getVersion() == 0);
-    checkState(readLastMessage(successor).equals("first"));
-
-    assertThat(sendMessage(successor, "second")).isEqualTo("second");
-  }
-
-  /** Returns the receiver's last message 10 s later. */
-  private String sendMessage(TestNode node, String text) {
-    checkState(
-        node.sendRequest(buildCommand("sender").setArgument(ByteString.copyFromUtf8(text)))
-            .hasReply());
-    fleet.runSeconds(10);
-    return readLastMessage(node);
-  }
-
-  private static String readLastMessage(TestNode node) {
-    return node.sendRequest(buildQuery("receiver")).getReply().getBody().toStringUtf8();
-  }
-
-  /** Writes the record that {@code accept-loss} publishes if nothing remains of a cell's shard. */
-  private void discardShardContent(String cellId) {
-    var store = new OwnershipStore(environment.scope, environment.createBucket());
-    environment.loop.awaitResult(
-        store
-            .readLeaf(ShardId.ROOT, CellId.computeHash("type", cellId), Priority.OWNERSHIP)
-            .thenCompose(leaf -> store.readRecord(ShardId.of(leaf), Priority.OWNERSHIP))
-            .thenCompose(record ->
-                store.replaceRecord(
-                    record,
-                    OwnershipStore.buildTransfer(record.value(), new ShardOwner.None(), List.of())
-                        .clearLayers(),
-                    Priority.OWNERSHIP)));
   }
 
   private TestNode startNodeWithShards() {

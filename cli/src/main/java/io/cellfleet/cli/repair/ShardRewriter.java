@@ -29,6 +29,7 @@ import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.ownership.ShardOwner;
 import io.cellfleet.core.storage.settings.SettingsStore;
 import io.cellfleet.core.storage.state.CellSalvage;
+import io.cellfleet.core.storage.state.VersionFloor;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -80,7 +81,9 @@ record ShardRewriter(
       salvage.addOwnerRecords(generation, log);
       generation = release(generation).build();
     }
-    OwnershipRecord.Builder released = logs.isEmpty() ? release(record) : generation.toBuilder();
+    OwnershipRecord.Builder released =
+        release(record)
+            .setGeneration(VersionFloor.getNextFloorGeneration(generation.getGeneration()));
     List<CellSalvage.Loss> losses = writeCells(salvage, released.clearLostKey().clearLayers());
     if (preview && !salvage.isDamaged() && record.getLostKey().isEmpty()) {
       return;
@@ -115,7 +118,7 @@ record ShardRewriter(
     OwnershipRecord.Builder record =
         OwnershipRecord.newBuilder()
             .setShard(shard.bits())
-            .setGeneration(generation + GENERATION_INCREMENT);
+            .setGeneration(VersionFloor.getNextFloorGeneration(generation + GENERATION_INCREMENT));
     if (store.connection().findSchema().filter(FormatVersion::isFormat2).isPresent()) {
       record.setFormatVersion(FormatVersion.FORMAT_2);
     }
@@ -218,6 +221,7 @@ record ShardRewriter(
     List<ByteString> keyEntries = new ArrayList<>();
     List<CellSalvage.Loss> losses = new ArrayList<>();
     salvage.readCells(
+        VersionFloor.getFloor(record.getGeneration()),
         changes -> {
           keyEntries.add(KeyFileStore.collectEntries(changes));
           PurgeSchedule.addDates(record, changes, horizon);

@@ -105,18 +105,20 @@ final class ShardSalvage {
   /**
    * Passes the cells to {@code cellHandler}, one range at a time and in cell order.
    *
+   * @param floor the version of each cell that may lack a change
    * @param changeHandler first receives the range's changes that are in no layer
    */
   void readCells(
-      Consumer<List<CellChange>> changeHandler, Consumer<List<CellSalvage.Result>> cellHandler) {
+      long floor,
+      Consumer<List<CellChange>> changeHandler,
+      Consumer<List<CellSalvage.Result>> cellHandler) {
     for (Range<Long> range :
         new StoredContent(layers, records).splitRange(shard.getHashRange(), RANGE_BYTES)) {
-      cellHandler.accept(readRange(range, changeHandler));
+      cellHandler.accept(readRange(range, changeHandler).buildResults(floor));
     }
   }
 
-  private List<CellSalvage.Result> readRange(
-      Range<Long> range, Consumer<List<CellChange>> changeHandler) {
+  private RangeCells readRange(Range<Long> range, Consumer<List<CellChange>> changeHandler) {
     var storedRecords =
         store
             .await(() ->
@@ -142,7 +144,7 @@ final class ShardSalvage {
       }
     }
     changeHandler.accept(laterChanges);
-    return cells.buildResults();
+    return cells;
   }
 
   /** Returns nothing if {@code record} references a large change that is lost. */
@@ -202,12 +204,12 @@ final class ShardSalvage {
       });
     }
 
-    List<CellSalvage.Result> buildResults() {
+    List<CellSalvage.Result> buildResults(long floor) {
       if (!ordered) {
         unorderedChanges.stream().sorted(CellSalvage.REPLAY_ORDER).forEach(this::applyChange);
         cells.values().forEach(CellSalvage::addGap);
       }
-      return cells.values().stream().map(CellSalvage::buildResult).toList();
+      return cells.values().stream().map(cell -> cell.buildResult(floor)).toList();
     }
 
     private void applyChange(CellChange change) {

@@ -141,7 +141,12 @@ record CommandEvaluator(
     }
     CellState state = appliedState.expireReplies(horizonDateSeconds);
     CellChange change =
-        state.createChange(invocation.cellId(), invocation.request(), result, stampSeconds);
+        state.createChange(
+            invocation.cellId(),
+            invocation.request(),
+            result,
+            stampSeconds,
+            invocation.getVersionFloor());
     if (change.getReplies().size() > MAX_SMALL_RECORD_BYTES && !hasCapacityForRecord(state)) {
       return TOO_MANY_RECORDS;
     }

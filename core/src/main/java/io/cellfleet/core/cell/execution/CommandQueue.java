@@ -121,7 +121,11 @@ final class CommandQueue {
         return completedFuture(refusal.get());
       }
       return scope
-          .bind(() -> SystemCommands.execute(dateCheck.stampRequest(first), state, executor))
+          .bind(() ->
+              SystemCommands.execute(
+                  dateCheck.stampRequest(first),
+                  state.applyFloor(first.getVersionFloor()),
+                  executor))
           .thenApply(result -> {
             if (result instanceof ExecutionResult.Failed(CellError error)
                 && error.getKind() == ErrorKind.CELL_FAILED

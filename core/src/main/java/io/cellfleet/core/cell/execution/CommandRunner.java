@@ -1,8 +1,11 @@
 package io.cellfleet.core.cell.execution;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.time.StoreClock;
+import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.shard.ownership.ResidentCell;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.spi.CellExecutor;
@@ -99,6 +102,17 @@ final class CommandRunner {
     if (PageCheck.lacksRequiredPages(invocation.request(), cell.getAppliedState())) {
       return runAfterLoad(queue, shard, cell, Optional.empty(), loadCount);
     }
+    return InconsistentCells.recoverWith(
+        () -> runTurn(queue, shard, cell, loadCount),
+        error -> {
+          invocation.refuseRequest(CellResponse.newBuilder().setError(error).build());
+          return completedFuture(null);
+        });
+  }
+
+  private CompletableFuture<Void> runTurn(
+      CommandQueue queue, Shard shard, ResidentCell cell, int loadCount) {
+    Invocation invocation = queue.getFirst();
     var turn =
         new CommandTurn(
             invocation, queue, shard, cell.getAppliedState(), cell.getAppliedSequence());

@@ -14,6 +14,7 @@ import io.cellfleet.core.shard.keys.KeyLookup;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.IdempotencyRecords;
+import io.cellfleet.core.storage.state.VersionFloor;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -50,6 +51,11 @@ record Invocation(
 
   CellRequest request() {
     return attempt.getRequest();
+  }
+
+  /** The attempt runs only under its generation, which determines the {@link VersionFloor}. */
+  long getVersionFloor() {
+    return VersionFloor.getFloor(attempt.getGeneration());
   }
 
   int tenantHash() {

@@ -107,6 +107,7 @@ final class OutcomeCommands {
     return request.toBuilder()
         .setMethod(continuation.getMethod())
         .setArgument(continuation.getArgument())
+        .setSeed(continuation.getSeed())
         .setTraceParent(continuation.getTraceParent())
         .setExplicitNulls(continuation.getReply().getExplicitNulls())
         .setQuoteDecimals(continuation.getReply().getQuoteDecimals())

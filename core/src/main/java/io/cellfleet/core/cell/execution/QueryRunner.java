@@ -67,7 +67,10 @@ final class QueryRunner {
     if (PageCheck.lacksRequiredPages(invocation.request(), state)) {
       return runAfterLoad(invocation, shard, cell, Optional.empty(), loadCount);
     }
-    CompletableFuture<ExecutionResult> execution = executeQuery(invocation, state);
+    CompletableFuture<ExecutionResult> execution =
+        InconsistentCells.recoverWith(
+            () -> executeQuery(invocation, state),
+            error -> completedFuture(new ExecutionResult.Failed(error)));
     queriedCells.add(invocation.cellId());
     return execution.thenCompose(result -> {
       queriedCells.remove(invocation.cellId());

@@ -55,7 +55,11 @@ final class RestoreRequests {
     return evaluator
         .findEarlyOutcome(command, state)
         .map(outcome -> acceptEqualState(command.request(), state, outcome))
-        .orElseGet(() -> executeRequest(command.request(), state, evaluator.usesFormat2()));
+        .orElseGet(() ->
+            executeRequest(
+                command.request(),
+                state.applyFloor(command.getVersionFloor()),
+                evaluator.usesFormat2()));
   }
 
   /** A repeated import reports the cells that it has written as equal, instead of as conflicts. */

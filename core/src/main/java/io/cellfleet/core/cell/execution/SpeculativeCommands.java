@@ -54,7 +54,7 @@ final class SpeculativeCommands implements CommandSequence {
 
   @Override
   public StateSnapshot getState() {
-    return state.data();
+    return state.applyFloor(invocations.getFirst().getVersionFloor()).data();
   }
 
   @Override

@@ -28,7 +28,9 @@ import io.cellfleet.core.storage.state.Outbox;
 import io.cellfleet.core.storage.state.PendingWork;
 import io.cellfleet.core.storage.state.Tasks;
 import io.cellfleet.core.storage.state.Transaction;
+import io.cellfleet.core.storage.state.WorkRepair;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +62,7 @@ public final class SystemCommands {
         .setIdempotencyKey(Inbox.getMessageKey(sender, entry))
         .setMethod(entry.getMethod())
         .setArgument(entry.getArgument())
+        .setSeed(entry.getSeed())
         .setTraceParent(entry.getTraceParent())
         .setDelivery(delivery.setCall(entry.hasTarget()).setDiscarded(entry.getDiscarded()));
   }
@@ -106,11 +109,14 @@ public final class SystemCommands {
     String key = request.getIdempotencyKey();
     switch (request.getTriggerCase()) {
       case ALARM_NAME -> {
-        if (Alarms.findAlarm(transaction, request.getAlarmName())
-            .filter(alarm -> isTriggeredBy(alarm, request))
-            .isPresent()) {
+        Optional<Alarm> stored = Alarms.findAlarm(transaction, request.getAlarmName());
+        if (stored.filter(alarm -> isTriggeredBy(alarm, request)).isPresent()) {
           Alarms.cancelAlarm(transaction, request.getAlarmName());
-          return runHandler(request, state, toResult(transaction), executor);
+          return runHandler(
+              request.toBuilder().setSeed(Alarms.getSeed(stored.orElseThrow())).build(),
+              state,
+              toResult(transaction),
+              executor);
         }
       }
       case DELIVERY -> {
@@ -159,6 +165,10 @@ public final class SystemCommands {
         boolean pending =
             PendingWork.discardWork(transaction, state.data(), request.getDiscardedSequence());
         return finishBookkeeping(transaction, state, ByteString.copyFromUtf8(pending ? "{}" : ""));
+      }
+      case REPAIR_WORK -> {
+        WorkRepair.repairWork(transaction, state.data());
+        return finishBookkeeping(transaction, state, ByteString.EMPTY);
       }
       case RESTORE_STEP, TRIGGER_NOT_SET ->
           throw new IllegalArgumentException("Unexpected trigger=" + request.getTriggerCase());

@@ -3,6 +3,7 @@ package io.cellfleet.core.cell.execution;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.InconsistentCellException;
 import io.cellfleet.core.storage.state.RestoreSteps;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,9 +28,13 @@ public final class WorkNotifier {
   }
 
   void announceChange(CellId cell, CellChange change, CellState state) {
-    if (state.wakeupDateSeconds() == CellState.IMMEDIATE_WAKEUP
-        && !RestoreSteps.isLocked(state.data())) {
-      listeners.forEach(listener -> listener.onChange(cell, change, state));
+    try {
+      if (state.wakeupDateSeconds() == CellState.IMMEDIATE_WAKEUP
+          && !RestoreSteps.isLocked(state.data())) {
+        listeners.forEach(listener -> listener.onChange(cell, change, state));
+      }
+    } catch (InconsistentCellException _) {
+      // The cell is due, so its next wakeup reports and repairs this.
     }
   }
 }

@@ -42,8 +42,7 @@ public final class ContinuationRunner {
         .takeWhile(_ -> hasCapacity())
         .forEach(sequence ->
             scope.spawn(
-                runContinuation(
-                    cell, Continuations.findContinuation(state.data(), sequence).orElseThrow())));
+                runContinuation(cell, Continuations.getReadyContinuation(state.data(), sequence))));
   }
 
   boolean hasCapacity() {

@@ -300,7 +300,8 @@ final class WakeupRound {
       return queues;
     }
     CommandBudget.Page page = messageBudget.openPage();
-    int maxDeliveryCount = Math.ceilDiv(page.getRemainingCount(), countReceivers(state));
+    int maxDeliveryCount =
+        Math.ceilDiv(page.getRemainingCount(), Math.max(1, countReceivers(state)));
     addQueues(state, firstReceiverHash, Long.MAX_VALUE, page, maxDeliveryCount, queues);
     addQueues(state, 0, firstReceiverHash, page, maxDeliveryCount, queues);
     if (page.getRemainingCount() == 0) {
@@ -342,7 +343,7 @@ final class WakeupRound {
     }
   }
 
-  /** Returns 1 to {@link #MAX_PAGE_DIVISOR}, because the outbox is not empty. */
+  /** Returns at most {@link #MAX_PAGE_DIVISOR}, and 0 only if the outbox is malformed. */
   private static int countReceivers(CellState state) {
     return (int)
         LongStream.iterate(

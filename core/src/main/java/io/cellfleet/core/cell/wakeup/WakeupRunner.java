@@ -13,6 +13,7 @@ import io.cellfleet.core.base.lifecycle.IncarnationContext;
 import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.cell.execution.CellAccess;
 import io.cellfleet.core.cell.execution.CellErrors;
+import io.cellfleet.core.cell.execution.InconsistentCells;
 import io.cellfleet.core.cell.execution.MessageGate;
 import io.cellfleet.core.cell.execution.SystemCommands;
 import io.cellfleet.core.cell.routing.Router;
@@ -140,8 +141,19 @@ public final class WakeupRunner {
             round.recordFailedRead();
             return completedFuture(List.of(UNREADABLE));
           }
-          return sendDueCommands(cell, state.get(), round, sender);
+          return InconsistentCells.recoverWith(
+              () -> sendDueCommands(cell, state.get(), round, sender),
+              error -> repairCell(cell, round, error));
         });
+  }
+
+  /** The wakeup fails even if the repair succeeds, so that one that cannot help backs off. */
+  private CompletableFuture<List<CellError>> repairCell(
+      CellId cell, WakeupRound round, CellError error) {
+    round.recordFailedRead();
+    return router
+        .routeRequest(buildCommand(cell.type(), cell.id()).setRepairWork(true).build())
+        .thenApply(_ -> List.of(error));
   }
 
   /**

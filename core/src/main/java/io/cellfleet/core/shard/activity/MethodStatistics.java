@@ -92,6 +92,7 @@ public final class MethodStatistics {
         || request.hasReleaseReceipt()
         || request.hasReceiptRelease()
         || request.hasTaskStep()
+        || request.hasRepairWork()
         || request.hasDiscardedSequence()) {
       return;
     }

@@ -2,9 +2,12 @@ package io.cellfleet.core.storage.state;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.Alarm;
+import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** A cell's alarms: each stored under its name, with an index by date. */
@@ -57,14 +60,46 @@ public final class Alarms {
     var transaction = new Transaction(state);
     return SystemKeys.scanPrefix(state, SystemKeys.ALARM_DATE_PREFIX, getIndexKey(first), limit)
         .stream()
-        .map(entry ->
-            entry
-                .getKey()
-                .substring(SystemKeys.ALARM_DATE_PREFIX.size() + Long.BYTES)
-                .toStringUtf8())
-        .map(name -> findAlarm(transaction, name).orElseThrow())
+        .map(entry -> getIndexedAlarm(transaction, entry.getKey()))
         .takeWhile(alarm -> alarm.getDateSeconds() <= dateSeconds)
         .toList();
+  }
+
+  /**
+   * Returns the {@code CellRequest.seed} of the handler of {@code alarm}. An alarm that was stored
+   * without a seed is identified by its name, date, method and argument.
+   */
+  public static ByteString getSeed(Alarm alarm) {
+    return alarm.getSeed().isEmpty() ? alarm.toByteString() : alarm.getSeed();
+  }
+
+  /**
+   * Returns {@code replacement}, in which each alarm without a seed has that of the equal alarm of
+   * {@code current}. An export has no seeds, so its import would otherwise change every alarm.
+   */
+  static Table inheritSeeds(Table replacement, StateSnapshot current) {
+    Map<ByteString, Optional<ByteString>> inherited = new HashMap<>();
+    SystemKeys.streamPrefix(replacement, SystemKeys.ALARM_PREFIX, SystemKeys.ALARM_PREFIX)
+        .forEach(entry -> {
+          ByteString value = current.get(entry.getKey());
+          if (value != null
+              && SystemKeys.parseValue(value, Alarm.parser()).toBuilder()
+                  .clearSeed()
+                  .build()
+                  .toByteString()
+                  .equals(entry.getValue())) {
+            inherited.put(entry.getKey(), Optional.of(value));
+          }
+        });
+    return inherited.isEmpty()
+        ? replacement
+        : replacement.applyResult(new ExecutionResult.Returned(ByteString.EMPTY, inherited));
+  }
+
+  private static Alarm getIndexedAlarm(Transaction transaction, ByteString indexKey) {
+    int nameOffset = Math.min(indexKey.size(), SystemKeys.ALARM_DATE_PREFIX.size() + Long.BYTES);
+    return findAlarm(transaction, indexKey.substring(nameOffset).toStringUtf8())
+        .orElseThrow(() -> new InconsistentCellException("An indexed alarm is missing"));
   }
 
   /** Returns the date of the earliest alarm, or 0. */

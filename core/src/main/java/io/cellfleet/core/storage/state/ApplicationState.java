@@ -65,7 +65,7 @@ public final class ApplicationState {
   private static ExecutionResult compareStates(Table data, ByteString run, boolean dryRun) {
     Table replacement;
     try {
-      replacement = parseRun(run);
+      replacement = Alarms.inheritSeeds(parseRun(run), data);
     } catch (IllegalArgumentException
         | IllegalStateException
         | IndexOutOfBoundsException

@@ -6,21 +6,20 @@ import io.cellfleet.core.proto.CellChange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Rebuilds one cell from the changes that remain after some have been lost.
  *
- * <p>Invariant: the result is a state that the cell has had. A change that follows a lost one is
- * therefore discarded, unless it deletes the cell. If any change may be missing, the cell's version
- * and its message sequence number exceed every value that the cell has used.
+ * <p>Invariant: the keys of the cell's code and its alarms are a state that the cell has had. A
+ * change that follows a lost one is therefore discarded, unless it deletes the cell. A deletion
+ * keeps the cell's pending work, which {@link WorkRepair} then makes consistent. If any change may
+ * be missing, the cell's version and its sequence number continue from a {@link VersionFloor}.
  *
  * <p>Not thread-safe.
  */
 public final class CellSalvage {
-  /** Exceeds the number of changes, messages and tasks of one cell that an object can hold. */
-  public static final long VERSION_INCREMENT = 1_000_000_000;
 
   /** Of the changes from one version, the one that reaches furthest contains the others. */
   public static final Comparator<CellChange> REPLAY_ORDER =
@@ -43,7 +42,7 @@ public final class CellSalvage {
   private final CellId cell;
   private final List<CellChange> chain = new ArrayList<>();
   private long version;
-  private long highestVersion;
+
   private boolean mayLackChange;
   private boolean lacksChange;
 
@@ -58,7 +57,7 @@ public final class CellSalvage {
 
   /** Adds the next change. One that the earlier changes contain is ignored. */
   public void addChange(CellChange change) {
-    highestVersion = Math.max(highestVersion, change.getVersion());
+
     if (change.getPreviousVersion() > version) {
       lacksChange = true;
       if (CellChanges.deletesCell(change)) {
@@ -70,17 +69,28 @@ public final class CellSalvage {
     }
   }
 
-  public Result buildResult() {
+  /** {@code floor} is the {@link VersionFloor} of the generation that will have the result. */
+  public Result buildResult(long floor) {
+    Optional<CellChange> merged = mergeChanges(chain);
     if (!mayLackChange && !lacksChange) {
-      return new Result(mergeChanges(chain), Optional.empty());
+      return new Result(merged, Optional.empty());
     }
-    CellState state = mergeChanges(chain).map(CellState.EMPTY::applyChange).orElse(CellState.EMPTY);
-    List<CellChange> changes = new ArrayList<>(chain);
-    changes.add(buildIncrement(state));
+    Table data = merged.map(CellState.EMPTY::applyChange).orElse(CellState.EMPTY).data();
+    ByteString repair = buildRepair(data, floor);
+    Table repaired = data.applyRun(repair);
+    CellChange finalChange =
+        CellChange.newBuilder()
+            .setType(cell.type())
+            .setId(cell.id())
+            .setHash(cell.hash())
+            .setPreviousVersion(version)
+            .setVersion(floor)
+            .setWakeupDateSeconds(PendingWork.computeWakeupDate(repaired))
+            .setData(repair)
+            .build();
     return new Result(
-        mergeChanges(changes),
-        Optional.of(
-            new Loss(cell, version, lacksChange, PendingWork.countBytes(state.data()) > 0)));
+        mergeChanges(Stream.concat(merged.stream(), Stream.of(finalChange)).toList()),
+        Optional.of(new Loss(cell, version, lacksChange, PendingWork.countBytes(repaired) > 0)));
   }
 
   private void appendChange(CellChange change) {
@@ -88,23 +98,13 @@ public final class CellSalvage {
     version = change.getVersion();
   }
 
-  /** A reused version would satisfy {@code If-Match}, and a reused sequence number a receipt. */
-  private CellChange buildIncrement(CellState state) {
-    ByteString lastSequence = state.data().get(SystemKeys.OUTBOX_SEQUENCE);
-    long sequence =
-        (lastSequence == null ? 0 : SystemKeys.decodeLong(lastSequence)) + VERSION_INCREMENT;
-    byte[] data =
-        SortedRun.encode(
-            Map.of(SystemKeys.OUTBOX_SEQUENCE, Optional.of(SystemKeys.encodeLong(sequence))));
-    return CellChange.newBuilder()
-        .setType(cell.type())
-        .setId(cell.id())
-        .setHash(cell.hash())
-        .setPreviousVersion(version)
-        .setVersion(highestVersion + VERSION_INCREMENT)
-        .setWakeupDateSeconds(state.wakeupDateSeconds())
-        .setData(UnsafeByteOperations.unsafeWrap(data))
-        .build();
+  /** A reused sequence number would match the receipt of a lost message. */
+  private static ByteString buildRepair(Table data, long floor) {
+    var transaction = new Transaction(data);
+    transaction.allowWrites();
+    transaction.writeKey(SystemKeys.OUTBOX_SEQUENCE, SystemKeys.encodeLong(floor));
+    WorkRepair.repairWork(transaction, data);
+    return UnsafeByteOperations.unsafeWrap(SortedRun.encode(transaction.takeMutations()));
   }
 
   private static Optional<CellChange> mergeChanges(List<CellChange> changes) {

@@ -61,8 +61,25 @@ public record CellState(long version, Table data, Table replies, long wakeupDate
    */
   public CellChange createChange(
       CellId cellId, CellRequest command, ExecutionResult result, long dateSeconds) {
+    return createChange(cellId, command, result, dateSeconds, /* floor= */ 0);
+  }
+
+  /**
+   * The first write of a cell also stores {@link #applyFloor}, and gets a version above {@code
+   * floor}.
+   */
+  public CellChange createChange(
+      CellId cellId, CellRequest command, ExecutionResult result, long dateSeconds, long floor) {
     long newVersion = result.mutations().isEmpty() ? version : version + 1;
     ByteString mutations = UnsafeByteOperations.unsafeWrap(SortedRun.encode(result.mutations()));
+    if (needsFloor(floor) && !result.mutations().isEmpty()) {
+      newVersion += floor;
+      mutations =
+          SortedRun.merge(
+              SortedRun.openCursor(Outbox.encodeSequence(floor)),
+              SortedRun.openCursor(mutations),
+              /* keepDeletions= */ true);
+    }
     ByteString records =
         IdempotencyRecords.encodeRecords(data, command, newVersion, result, dateSeconds);
     if (result.mutations().containsKey(SystemKeys.RANGE_TOMBSTONE)) {
@@ -76,6 +93,18 @@ public record CellState(long version, Table data, Table replies, long wakeupDate
         .setData(mutations)
         .setReplies(records)
         .build();
+  }
+
+  /**
+   * Returns the state on which a command runs under the {@link VersionFloor} {@code floor}. If the
+   * cell has never been written, its sequence numbers start there.
+   */
+  public CellState applyFloor(long floor) {
+    return needsFloor(floor) ? withData(data.applyRun(Outbox.encodeSequence(floor))) : this;
+  }
+
+  private boolean needsFloor(long floor) {
+    return version == 0 && floor > 0;
   }
 
   /** Returns the change after which {@code record} lasts as if written at {@code dateSeconds}. */

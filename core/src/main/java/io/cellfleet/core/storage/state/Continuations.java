@@ -103,7 +103,15 @@ public final class Continuations {
   /** Reads lazily the continuations that have all their outcomes, oldest first. */
   public static Stream<Continuation> streamReady(StateSnapshot state) {
     return SystemKeys.streamPrefix(state, SystemKeys.READY_PREFIX, SystemKeys.READY_PREFIX)
-        .map(entry -> findContinuation(state, decodeSequence(entry.getKey())).orElseThrow());
+        .map(entry -> getReadyContinuation(state, decodeSequence(entry.getKey())));
+  }
+
+  /** Returns the continuation {@code sequence}, for which {@code state} has a ready key. */
+  public static Continuation getReadyContinuation(StateSnapshot state, long sequence) {
+    return findContinuation(state, sequence)
+        .orElseThrow(() ->
+            new InconsistentCellException(
+                "The ready continuation with sequence=%d is missing".formatted(sequence)));
   }
 
   /** Returns the sequence numbers of the continuations that {@code change} has made ready. */
@@ -183,11 +191,11 @@ public final class Continuations {
     return SystemKeys.decodeLong(readyKey.substring(SystemKeys.READY_PREFIX.size()));
   }
 
-  private static ByteString getKey(long sequence) {
+  static ByteString getKey(long sequence) {
     return SystemKeys.CONTINUATION_PREFIX.concat(SystemKeys.encodeLong(sequence));
   }
 
-  private static ByteString getOutcomeKey(OutcomeTarget target) {
+  static ByteString getOutcomeKey(OutcomeTarget target) {
     return getKey(target.getContinuationSequence())
         .concat(SystemKeys.encodeLong(target.getIndex()));
   }
@@ -196,12 +204,12 @@ public final class Continuations {
     return SystemKeys.AWAITED_PREFIX.concat(SystemKeys.encodeLong(sequence));
   }
 
-  private static ByteString getAwaitedKey(OutcomeTarget target) {
+  static ByteString getAwaitedKey(OutcomeTarget target) {
     return getAwaitedPrefix(target.getContinuationSequence())
         .concat(SystemKeys.encodeLong(target.getIndex()));
   }
 
-  private static ByteString getReadyKey(long sequence) {
+  static ByteString getReadyKey(long sequence) {
     return SystemKeys.READY_PREFIX.concat(SystemKeys.encodeLong(sequence));
   }
 }

@@ -2,6 +2,7 @@ package io.cellfleet.core.storage.state;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.cellfleet.core.proto.Acknowledgement;
 import io.cellfleet.core.proto.CallOutcome;
 import io.cellfleet.core.proto.OutboxEntry;
@@ -39,6 +40,13 @@ public final class Outbox {
     long sequence = lastSequence == null ? 1 : SystemKeys.decodeLong(lastSequence) + 1;
     transaction.writeKey(SystemKeys.OUTBOX_SEQUENCE, SystemKeys.encodeLong(sequence));
     return sequence;
+  }
+
+  /** Returns the sorted run that makes {@code sequence} the cell's last sequence number. */
+  static ByteString encodeSequence(long sequence) {
+    return UnsafeByteOperations.unsafeWrap(
+        SortedRun.encode(
+            Map.of(SystemKeys.OUTBOX_SEQUENCE, Optional.of(SystemKeys.encodeLong(sequence)))));
   }
 
   /** Reads the whole outbox, because its keys start with the receiver. */
@@ -102,6 +110,7 @@ public final class Outbox {
           SystemKeys.parseValue(value, OutboxEntry.parser()).toBuilder()
               .setDelivered(true)
               .clearArgument()
+              .clearSeed()
               .build()
               .toByteString());
     }

@@ -109,7 +109,7 @@ public final class PendingReplies {
     transaction.deleteKey(getKey(reply.getIdempotencyKey()));
   }
 
-  private static ByteString getKey(String idempotencyKey) {
+  static ByteString getKey(String idempotencyKey) {
     return SystemKeys.PENDING_REPLY_PREFIX.concat(
         ByteString.copyFrom(
             IdempotencyRecords.hashKey(idempotencyKey), 0, IdempotencyRecords.KEY_HASH_BYTES));

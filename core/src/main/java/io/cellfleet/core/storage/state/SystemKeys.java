@@ -55,6 +55,11 @@ final class SystemKeys {
   }
 
   static long decodeLong(ByteString bytes) {
+    if (bytes.size() < Long.BYTES) {
+      throw new InconsistentCellException(
+          "A number in a system entry has %d bytes, expected %d"
+              .formatted(bytes.size(), Long.BYTES));
+    }
     return bytes.asReadOnlyByteBuffer().getLong();
   }
 
@@ -100,8 +105,7 @@ final class SystemKeys {
     try {
       return parser.parseFrom(input);
     } catch (InvalidProtocolBufferException failure) {
-      throw new IllegalStateException(
-          "Cannot parse a system value that passed its checksum", failure);
+      throw new InconsistentCellException("Cannot parse a system value: " + failure.getMessage());
     }
   }
 

@@ -60,7 +60,17 @@ public final class Tasks {
   public static Stream<StoredTask> streamDueTasks(StateSnapshot state, long dateSeconds) {
     return SystemKeys.streamPrefix(state, SystemKeys.TASK_DATE_PREFIX, SystemKeys.TASK_DATE_PREFIX)
         .takeWhile(entry -> decodeDate(entry.getKey()) <= dateSeconds)
-        .map(entry -> findTask(state, decodeSequence(entry.getKey())).orElseThrow());
+        .map(entry -> getIndexedTask(state, entry.getKey()));
+  }
+
+  private static StoredTask getIndexedTask(StateSnapshot state, ByteString indexKey) {
+    long sequence = decodeSequence(indexKey);
+    return findTask(state, sequence)
+        .filter(task -> getIndexKey(task).equals(indexKey))
+        .orElseThrow(() ->
+            new InconsistentCellException(
+                "No task has the indexed sequence=%d and date_seconds=%d"
+                    .formatted(sequence, decodeDate(indexKey))));
   }
 
   /** Returns the sequence numbers of the tasks that {@code change} has scheduled. */
@@ -206,7 +216,7 @@ public final class Tasks {
     return SystemKeys.TASK_DATE_PREFIX.concat(SystemKeys.encodeLong(dateSeconds));
   }
 
-  private static ByteString getIndexKey(StoredTask task) {
+  static ByteString getIndexKey(StoredTask task) {
     return getDatePrefix(task.getDateSeconds()).concat(SystemKeys.encodeLong(task.getSequence()));
   }
 }

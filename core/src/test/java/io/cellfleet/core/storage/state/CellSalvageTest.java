@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class CellSalvageTest {
   private static final CellId CELL = new CellId(7, "type", "id");
   private static final ByteString KEY = ByteString.copyFromUtf8("key");
-  private static final long INCREMENT = CellSalvage.VERSION_INCREMENT;
+  private static final long FLOOR = VersionFloor.getFloor(VersionFloor.getNextFloorGeneration(1));
 
   private final CellSalvage salvage = new CellSalvage(CELL);
 
@@ -23,7 +23,7 @@ class CellSalvageTest {
     salvage.addGap();
     salvage.addChange(buildWrite(2, 3));
 
-    assertThat(salvage.buildResult().loss()).isEmpty();
+    assertThat(salvage.buildResult(FLOOR).loss()).isEmpty();
     assertState(3, "3");
   }
 
@@ -33,10 +33,10 @@ class CellSalvageTest {
     salvage.addChange(buildChange(2, 3, SystemKeys.OUTBOX_SEQUENCE, SystemKeys.encodeLong(5)));
     salvage.addGap();
 
-    assertThat(salvage.buildResult().loss()).contains(createLoss(3, /* certain= */ false));
-    assertState(3 + INCREMENT, "2");
+    assertThat(salvage.buildResult(FLOOR).loss()).contains(createLoss(3, /* certain= */ false));
+    assertState(FLOOR, "2");
     assertThat(buildState().data().get(SystemKeys.OUTBOX_SEQUENCE))
-        .isEqualTo(SystemKeys.encodeLong(5 + INCREMENT));
+        .isEqualTo(SystemKeys.encodeLong(FLOOR));
   }
 
   @Test
@@ -46,8 +46,8 @@ class CellSalvageTest {
     salvage.addChange(buildWrite(4, 5));
     salvage.addChange(buildWrite(5, 6));
 
-    assertThat(salvage.buildResult().loss()).contains(createLoss(2, /* certain= */ true));
-    assertState(6 + INCREMENT, "2");
+    assertThat(salvage.buildResult(FLOOR).loss()).contains(createLoss(2, /* certain= */ true));
+    assertState(FLOOR, "2");
   }
 
   @Test
@@ -56,7 +56,7 @@ class CellSalvageTest {
     salvage.addGap();
     salvage.addChange(buildChange(4, 5, SystemKeys.RANGE_TOMBSTONE, ByteString.EMPTY));
 
-    assertThat(salvage.buildResult().loss()).contains(createLoss(5, /* certain= */ true));
+    assertThat(salvage.buildResult(FLOOR).loss()).contains(createLoss(5, /* certain= */ true));
     assertThat(buildState().data().get(KEY)).isNull();
   }
 
@@ -67,7 +67,7 @@ class CellSalvageTest {
         .sorted(CellSalvage.REPLAY_ORDER)
         .forEach(salvage::addChange);
 
-    assertThat(salvage.buildResult().loss()).isEmpty();
+    assertThat(salvage.buildResult(FLOOR).loss()).isEmpty();
     assertState(8, "8");
   }
 
@@ -77,7 +77,7 @@ class CellSalvageTest {
   }
 
   private CellState buildState() {
-    return CellState.EMPTY.applyChange(salvage.buildResult().change().orElseThrow());
+    return CellState.EMPTY.applyChange(salvage.buildResult(FLOOR).change().orElseThrow());
   }
 
   private static CellSalvage.Loss createLoss(long retainedVersion, boolean certain) {
