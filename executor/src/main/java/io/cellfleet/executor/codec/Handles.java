@@ -22,7 +22,8 @@ public final class Handles {
             case Constructor<?> constructor ->
                 MethodHandles.lookup().unreflectConstructor(constructor);
           };
-      return handle.asType(handle.type().generic());
+      // With variable arity, asType would wrap an array argument in another array.
+      return handle.asFixedArity().asType(handle.type().generic());
     } catch (IllegalAccessException e) {
       throw new IllegalArgumentException("cannot access " + executable, e);
     }
