@@ -6,6 +6,7 @@ import io.cellfleet.api.Cell;
 import io.cellfleet.api.TaskReference;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.MethodSignature;
 import io.cellfleet.core.proto.StoredClass;
 import io.cellfleet.core.storage.schema.SchemaHistory;
 import io.cellfleet.core.storage.schema.SchemaPaths;
@@ -167,6 +168,10 @@ public final class Application {
             task.getStoredName(),
             task.getArgument().getType(),
             /* triggerTarget= */ true);
+        builder.addSignature(
+            createSignature(type, task.getStoredName()).setTask(true),
+            task.getResultType(),
+            /* awaited= */ true);
       }
     }
     builder.checkReplacedPaths();
@@ -209,14 +214,18 @@ public final class Application {
   private void addMethods(SchemaBuilder builder, CellType type, Predicate<CellMethod> filter) {
     for (CellMethod method : type.storedMethods().values()) {
       if (filter.test(method)) {
-        var target = new TriggerTarget(type.cellClass().getName(), method.getName());
+        boolean callee = isTarget(type, method, /* callee= */ true);
         builder.addMethod(
             type.name(),
             method.getStoredName(),
             method.getArgumentType(),
             method.getKind() == MethodKind.HANDLER
-                || types.values().stream()
-                    .anyMatch(sender -> sender.triggerTargets().contains(target)));
+                || callee
+                || isTarget(type, method, /* callee= */ false));
+        builder.addSignature(
+            createSignature(type, method.getStoredName()).setDefersReply(method.canDeferReply()),
+            method.getResultType(),
+            callee && !method.canDeferReply());
         OutcomeType outcome = method.getOutcomeType();
         if (outcome != null) {
           builder.addOutcome(
@@ -224,6 +233,16 @@ public final class Application {
         }
       }
     }
+  }
+
+  private boolean isTarget(CellType type, CellMethod method, boolean callee) {
+    var target = new TriggerTarget(type.cellClass().getName(), method.getName(), callee);
+    return types.values().stream().anyMatch(sender -> sender.triggerTargets().contains(target));
+  }
+
+  private static MethodSignature.Builder createSignature(CellType type, String storedName) {
+    return MethodSignature.newBuilder()
+        .setPath(SchemaPaths.formatMethodPath(type.name(), storedName));
   }
 
   /** Returns the commands and queries, ordered by type and then by name. */

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.api.CommandReply;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.Continuation;
+import io.cellfleet.core.storage.schema.SchemaPaths;
 import io.cellfleet.core.storage.state.Transaction;
 import io.cellfleet.executor.codec.ArgumentCodec;
 import io.cellfleet.executor.codec.Handles;
@@ -18,6 +19,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -185,23 +187,34 @@ public final class CellMethod {
     return canDeferReply;
   }
 
-  /** Returns whether {@code request} has the verb and the origin that this method requires. */
-  boolean acceptsRequest(CellRequest request) {
-    if (request.hasContinuation() || outcomeType != null) {
+  /**
+   * Describes the method that {@code request} requires, such as "query", unless this is one.
+   * Pending work of another application version can require another kind than this version has.
+   */
+  Optional<String> findRequiredKind(CellRequest request) {
+    if (request.hasContinuation()) {
       Continuation continuation = request.getContinuation().getInput().getContinuation();
-      return request.hasContinuation()
-          && outcomeType != null
-          && outcomeType.gathered() == continuation.getGathered()
-          && (canDeferReply || !continuation.hasReply());
+      if (outcomeType == null || outcomeType.gathered() != continuation.getGathered()) {
+        return Optional.of(
+            continuation.getGathered() ? "handler of gathered outcomes" : "handler of one outcome");
+      }
+      return continuation.hasReply() && !canDeferReply
+          ? Optional.of("handler that returns a CommandReply")
+          : Optional.empty();
+    }
+    if (hasTrigger(request) && outcomeType != null) {
+      return Optional.of("command or handler without an outcome parameter");
     }
     if (request.getDelivery().getCall() && canDeferReply) {
-      return false;
+      return Optional.of("callee that returns no CommandReply");
     }
-    return switch (kind) {
-      case QUERY -> !request.getCommand();
-      case COMMAND -> request.getCommand();
-      case HANDLER -> request.getCommand() && hasTrigger(request);
-    };
+    boolean accepted =
+        switch (kind) {
+          case QUERY -> !request.getCommand();
+          case COMMAND -> request.getCommand();
+          case HANDLER -> request.getCommand() && hasTrigger(request);
+        };
+    return accepted ? Optional.empty() : Optional.of(request.getCommand() ? "command" : "query");
   }
 
   static boolean hasTrigger(CellRequest request) {
@@ -223,7 +236,10 @@ public final class CellMethod {
     Object outcome =
         outcomeType == null
             ? null
-            : outcomeType.decodeOutcomes(request.getContinuation().getInput().getOutcomesList());
+            : outcomeType.decodeOutcomes(
+                request.getContinuation().getInput().getOutcomesList(),
+                context.getOutcomeCheck(),
+                SchemaPaths.formatMethodPath(typeName, getStoredName()));
     Object cell = (Object) constructor.invokeExact((Object) context);
     if (kind != MethodKind.QUERY) {
       transaction.allowWrites();

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.api.Outcome;
 import io.cellfleet.api.RejectionException;
 import io.cellfleet.core.proto.StoredOutcome;
+import io.cellfleet.core.storage.schema.SchemaPaths;
 import io.cellfleet.core.storage.state.Continuations;
+import io.cellfleet.executor.codec.OutcomeCheck;
 import io.cellfleet.executor.codec.ResultFormat;
 import io.cellfleet.executor.codec.ValueCodec;
 import java.lang.reflect.ParameterizedType;
@@ -75,8 +77,14 @@ record OutcomeType(Class<?> resultType, boolean gathered) {
             });
   }
 
-  /** Returns the handler's second argument. */
-  Object decodeOutcomes(List<StoredOutcome> outcomes) {
+  /** Returns the second argument of the handler with the schema path {@code handlerPath}. */
+  Object decodeOutcomes(List<StoredOutcome> outcomes, OutcomeCheck check, String handlerPath) {
+    for (StoredOutcome outcome : outcomes) {
+      if (outcome.hasResult()) {
+        check.checkResult(
+            handlerPath + SchemaPaths.OUTCOME_SUFFIX, resultType, outcome.getResult());
+      }
+    }
     return gathered
         ? outcomes.stream().map(this::decodeOutcome).toList()
         : decodeOutcome(outcomes.getFirst());

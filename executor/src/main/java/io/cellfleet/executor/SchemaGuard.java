@@ -10,6 +10,7 @@ import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.schema.ClassHistory;
 import io.cellfleet.core.storage.schema.IncompatibleSchemaException;
 import io.cellfleet.core.storage.schema.SchemaPaths;
+import io.cellfleet.executor.codec.OutcomeCheck;
 import io.cellfleet.executor.codec.StoredMembers;
 import io.cellfleet.executor.schema.StateDeclaration;
 import io.cellfleet.executor.schema.StoredClasses;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * scanned classes were accepted at start-up. The first call that opens any other is aborted, and
  * runs again once that class has been checked and recorded.
  *
- * <p>Workers call {@link #checkState} and {@link #getStoredMembers}. The event loop owns the rest.
+ * <p>Workers call {@link #checkState} and the getters. The event loop owns the rest.
  */
 public final class SchemaGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(SchemaGuard.class);
@@ -65,6 +66,7 @@ public final class SchemaGuard {
   private final Map<ClassKey, Verdict> verdicts = new ConcurrentHashMap<>();
   private final Map<ClassKey, StoredClass> pendingClasses = new ConcurrentHashMap<>();
   private volatile StoredMembers storedMembers = StoredMembers.NONE;
+  private volatile OutcomeCheck outcomeCheck = OutcomeCheck.STRICT;
   private volatile @Nullable ClassRecorder recorder;
 
   /** Completes with false if a pending class could not be recorded. */
@@ -73,7 +75,12 @@ public final class SchemaGuard {
   /** Until this is called, as for the examples, which record no schema, any state may be opened. */
   public void enforceSchema(AcceptedSchema schema, ClassRecorder classRecorder) {
     storedMembers = new StoredMembers(schema.declared(), schema.recorded());
+    outcomeCheck = new OutcomeCheck(schema.declared(), schema.recorded());
     recorder = classRecorder;
+  }
+
+  OutcomeCheck getOutcomeCheck() {
+    return outcomeCheck;
   }
 
   StoredMembers getStoredMembers() {

@@ -26,7 +26,9 @@ import io.cellfleet.core.storage.state.Alarms;
 import io.cellfleet.core.storage.state.Outbox;
 import io.cellfleet.core.storage.state.Transaction;
 import io.cellfleet.executor.codec.NewerStateException;
+import io.cellfleet.executor.codec.OutcomeCheck;
 import io.cellfleet.executor.codec.RecordSources;
+import io.cellfleet.executor.codec.ResultFormat;
 import io.cellfleet.executor.codec.StateMembers;
 import io.cellfleet.executor.codec.ValueCodec;
 import io.cellfleet.executor.schema.StateDeclaration;
@@ -145,7 +147,7 @@ final class TransactionContext implements CellContext {
       public T get() {
         ByteString json = transaction.readKey(key);
         return json == null
-            ? defaultValue
+            ? copyDefault(codec, defaultValue, name)
             : accessMeter.measureAccess(
                 () -> accessMeter.decodeState(codec, key, json, name, sources));
       }
@@ -165,6 +167,18 @@ final class TransactionContext implements CellContext {
         sources.recordDeletion();
       }
     };
+  }
+
+  /** Like a stored value, the default shares no array or collection with an earlier result. */
+  private <T> T copyDefault(ValueCodec<T> codec, T defaultValue, String stateName) {
+    if (!codec.isMutable()) {
+      return defaultValue;
+    }
+    return accessMeter.measureAccess(() -> {
+      ByteString json = codec.encodeResult(defaultValue, ResultFormat.DEFAULT, _ -> {});
+      return accessMeter.measureDecoding(
+          json.size(), /* countsProgress= */ false, () -> codec.decodeValue(json, stateName));
+    });
   }
 
   @Override
@@ -319,6 +333,10 @@ final class TransactionContext implements CellContext {
       DurableFuture<O> future, ReplyReference<C, A, O, R> handler, A argument) {
     CellMethod target = resolveTarget(handler);
     return getFutures().deferReply(future, target, encodeArgument(target, argument));
+  }
+
+  OutcomeCheck getOutcomeCheck() {
+    return guard.getOutcomeCheck();
   }
 
   /** See {@link DurableFutures#checkDeferred}. */

@@ -79,11 +79,17 @@ public final class TransactionRunner {
 
   private ExecutionResult runRequest(CellRequest request, MemoryMeter meter) {
     CellMethod method = application.findMethod(request).orElse(null);
-    if (method == null || !method.acceptsRequest(request)) {
+    if (method == null) {
       // The entry node or the sender has checked the method, so it runs another version.
       return Failure.METHOD_UNAVAILABLE.createResult(
           "The application version of the cell's owner has no %s %s"
               .formatted(request.getCommand() ? "command" : "query", formatMethod(request)));
+    }
+    Optional<String> requiredKind = method.findRequiredKind(request);
+    if (requiredKind.isPresent()) {
+      return Failure.METHOD_UNAVAILABLE.createResult(
+          "In the application version of the cell's owner, %s is no %s"
+              .formatted(formatMethod(request), requiredKind.get()));
     }
     var misses = new PageMisses(meter);
     Transaction transaction = new Transaction(misses, meter::setWrittenBytes);

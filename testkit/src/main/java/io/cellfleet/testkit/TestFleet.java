@@ -42,11 +42,12 @@ import java.io.Serializable;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -69,6 +70,7 @@ public final class TestFleet {
   private final CellStates cells = new CellStates();
   private final RecordingLogSink logSink = new RecordingLogSink();
   private final TestTasks tasks = new TestTasks(cells, this::executeRequest);
+  private final Map<Set<Class<?>>, String> versionNames = new HashMap<>();
   private ApplicationConfig config = ApplicationConfig.EMPTY;
   private long generatedKeyCount;
   private Application application;
@@ -95,8 +97,10 @@ public final class TestFleet {
    */
   public void deployVersion(Class<?>... cellClasses) {
     Application version = Application.fromClasses(List.of(cellClasses));
+    // Classes of two class loaders are two versions even if their names are equal, like two JARs.
     String versionName =
-        Arrays.stream(cellClasses).map(Class::getName).sorted().toList().toString();
+        versionNames.computeIfAbsent(
+            Set.copyOf(List.of(cellClasses)), _ -> "v" + (versionNames.size() + 1));
     ApplicationSchema declared = describeSchema(version, versionName);
     recordedSchema = SchemaHistory.addVersion(recordedSchema, declared);
     appVersion = versionName;

@@ -245,7 +245,7 @@ class TasksTest {
   }
 
   @Test
-  void omitsNewerComponentOfResultForOlderHandler() {
+  void keepsResultThroughRollbackToHandlerThatLacksItsComponent() {
     fleet.deployVersion(SigningMailer.class);
     fleet.setConfig("broken", "true");
     TestCell<SigningMailer> cell =
@@ -255,7 +255,10 @@ class TasksTest {
 
     fleet.deployVersion(Mailer.class);
 
-    assertThat(mailer.callMethod(Mailer::submitMail, MAIL)).isEqualTo(new Receipt("text"));
+    assertThatThrownBy(fleet::deliverMessages)
+        .hasMessageContaining("The stored result has mailer.recordMail().@outcome.signature");
+    fleet.deployVersion(SigningMailer.class);
+    assertThatThrownBy(fleet::deliverMessages).hasMessageContaining("The handler is broken");
   }
 
   @Test

@@ -138,7 +138,7 @@ final class RecordCodec implements TypeCodec {
             if (!parser.getValueAsString("").equals(alternativeName)) {
               throw new DecodingException("given more than once");
             }
-          } else if (source != Source.STORAGE || members.containsKey(name)) {
+          } else if (members.containsKey(name) || !source.ignoresUnknown(parser.currentToken())) {
             RecordMember member = getUnsetMember(name, values);
             values[member.getIndex()] = member.readValue(parser, source);
           } else {

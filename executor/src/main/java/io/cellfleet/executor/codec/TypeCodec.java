@@ -7,6 +7,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
 /**
  * Converts one Java type to and from JSON. Immutable and thread-safe.
@@ -21,11 +22,16 @@ sealed interface TypeCodec
     REQUEST,
     /**
      * An alarm or message from any version of the application. Members may be missing. An unknown
-     * one is an error, because the call would consume the only copy of it.
+     * one is an error unless it is null, because the call would consume the only copy of it.
      */
     TRIGGER,
     /** Any version of the application. Members may be unknown or missing. */
-    STORAGE
+    STORAGE;
+
+    /** Returns whether a member that the record lacks is skipped, given its value's first token. */
+    boolean ignoresUnknown(JsonToken valueToken) {
+      return this == STORAGE || (this == TRIGGER && valueToken == JsonToken.VALUE_NULL);
+    }
   }
 
   Object readValue(JsonParser parser, Source source);

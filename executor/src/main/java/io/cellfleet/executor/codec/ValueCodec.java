@@ -48,6 +48,20 @@ public final class ValueCodec<T> {
         }
       };
 
+  /** Whether a value of the type can contain an array or a collection. */
+  private static final ClassValue<Boolean> MUTABLE_TYPES =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return TypeCodecs.streamCodecs(CODECS.get(type))
+              .anyMatch(nested ->
+                  nested instanceof ListCodec
+                      || nested instanceof MapCodec
+                      || (nested instanceof ScalarCodec scalar
+                          && scalar.zeroValue() instanceof byte[]));
+        }
+      };
+
   private final Class<T> type;
   private final TypeCodec codec;
 
@@ -83,6 +97,11 @@ public final class ValueCodec<T> {
     StateMembers members = StoredMembers.NONE.forState("cell", "state", null);
     StateView state = RecordSources.forCommand().createView(ByteString.EMPTY, type, members);
     return encodeState(ByteString.EMPTY, value, previousJson, state);
+  }
+
+  /** Returns whether code can modify a value of this type, or something within it. */
+  public boolean isMutable() {
+    return MUTABLE_TYPES.get(type);
   }
 
   /** Passes the size of each part of the document to {@code sizeListener}, which may throw. */
@@ -134,6 +153,10 @@ public final class ValueCodec<T> {
   /** Returns whether {@link #checkReadable} measures {@code json}, which depends on its size. */
   public static boolean needsDecodingTrial(ByteString json, long maxBytes) {
     return DecodingTrial.hasManyElements(json, maxBytes);
+  }
+
+  TypeCodec getCodec() {
+    return codec;
   }
 
   /** Decodes a value that any application version stored in the state {@code stateName}. */

@@ -50,6 +50,9 @@ final class CallGraph {
           Type.getType(HandlerReference.class),
           Type.getType(ReplyReference.class));
 
+  private static final Set<Type> CALL_REFERENCE_TYPES =
+      Set.of(Type.getType(CallReference.class), Type.getType(CallReference.WithoutArgument.class));
+
   /** Matches the types whose values can hold neither a lambda nor a class. */
   private static final Pattern PLAIN_VALUE_DESCRIPTOR =
       Pattern.compile("\\w|Ljava/(lang/(String|Long|Integer|Double|Boolean)|math/\\w+|time/\\w+);");
@@ -229,7 +232,11 @@ final class CallGraph {
                     classFiles, loader, target.getOwner(), target.getName(), target.getDesc())
                 : Optional.of(target.getName());
         methodName.ifPresent(name ->
-            triggerTargets.add(new TriggerTarget(type.getArgumentTypes()[0].getClassName(), name)));
+            triggerTargets.add(
+                new TriggerTarget(
+                    type.getArgumentTypes()[0].getClassName(),
+                    name,
+                    CALL_REFERENCE_TYPES.contains(Type.getReturnType(lambda.desc)))));
       }
       return;
     }

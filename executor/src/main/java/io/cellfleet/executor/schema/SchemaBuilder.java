@@ -2,13 +2,19 @@ package io.cellfleet.executor.schema;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import io.cellfleet.api.Replaces;
 import io.cellfleet.core.proto.ApplicationSchema;
+import io.cellfleet.core.proto.MethodSignature;
 import io.cellfleet.core.proto.SchemaMember;
 import io.cellfleet.core.proto.StoredClass;
+import io.cellfleet.core.storage.schema.SchemaPaths;
 import io.cellfleet.executor.codec.StoredTypes;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +26,14 @@ public final class SchemaBuilder {
   private final Map<String, SchemaMember> members = new TreeMap<>();
   private final Set<String> replacedPaths = new TreeSet<>();
   private final Table<String, String, StoredClass> classesByPathAndName = TreeBasedTable.create();
+
+  private final Map<String, MethodSignature> methods = new TreeMap<>();
+
+  /** The result types of the callees and tasks, by their paths. */
+  private final Map<String, Class<?>> awaitedResultTypes = new HashMap<>();
+
+  private final SetMultimap<Class<?>, String> handlerPathsByResultType =
+      MultimapBuilder.hashKeys().treeSetValues().build();
 
   /** Adds a cell type, and the state that its code can open. */
   public void addCellType(String typeName, Class<?> cellClass, List<StateDeclaration> states) {
@@ -55,7 +69,7 @@ public final class SchemaBuilder {
   /** Adds a command or handler, which an alarm or message can call if {@code triggerTarget}. */
   public void addMethod(
       String typeName, String storedName, Class<?> argumentType, boolean triggerTarget) {
-    String path = typeName + "." + storedName + "()";
+    String path = SchemaPaths.formatMethodPath(typeName, storedName);
     addMember(createMember(path, SchemaMember.Kind.METHOD).setTriggerTarget(triggerTarget));
     StoredTypes.listMembers(path, argumentType)
         .forEach(member -> addMember(member.toBuilder().clearRequired()));
@@ -69,7 +83,9 @@ public final class SchemaBuilder {
    */
   public void addOutcome(
       String typeName, String storedName, Class<?> resultType, boolean gathered) {
-    String path = typeName + "." + storedName + "().@outcome";
+    String handlerPath = SchemaPaths.formatMethodPath(typeName, storedName);
+    handlerPathsByResultType.put(resultType, handlerPath);
+    String path = handlerPath + SchemaPaths.OUTCOME_SUFFIX;
     addMember(
         createMember(path, SchemaMember.Kind.RECORD_COMPONENT)
             .addTypes(
@@ -77,6 +93,20 @@ public final class SchemaBuilder {
                     .formatted(StoredTypes.formatType(resultType))));
     StoredTypes.listMembers(path, resultType)
         .forEach(member -> addMember(member.toBuilder().clearRequired()));
+  }
+
+  /**
+   * Adds the result of the method that {@code signature} describes.
+   *
+   * @param awaited whether the method is a callee or task, whose result a handler can get
+   */
+  public void addSignature(
+      MethodSignature.Builder signature, Class<?> resultType, boolean awaited) {
+    methods.put(
+        signature.getPath(), signature.setResult(StoredClasses.describeResult(resultType)).build());
+    if (awaited) {
+      awaitedResultTypes.put(signature.getPath(), resultType);
+    }
   }
 
   /** Throws {@link IllegalArgumentException} if a member is both declared and replaced. */
@@ -95,7 +125,22 @@ public final class SchemaBuilder {
         .addAllMembers(members.values())
         .addAllClasses(classesByPathAndName.values())
         .addAllReplacedPaths(replacedPaths)
+        .addAllMethods(methods.values().stream().map(this::addHandlers).toList())
         .build();
+  }
+
+  /** A future accepts exactly the handlers with its result's class; a task's is in its own cell. */
+  private MethodSignature addHandlers(MethodSignature method) {
+    String cellType = SchemaPaths.getCellType(method.getPath());
+    Class<?> resultType = awaitedResultTypes.get(method.getPath());
+    return resultType == null
+        ? method
+        : method.toBuilder()
+            .addAllHandlerPaths(
+                Sets.filter(
+                    handlerPathsByResultType.get(resultType),
+                    path -> !method.getTask() || SchemaPaths.getCellType(path).equals(cellType)))
+            .build();
   }
 
   private void addMember(SchemaMember.Builder member) {

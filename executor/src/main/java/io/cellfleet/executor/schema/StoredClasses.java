@@ -18,6 +18,11 @@ public final class StoredClasses {
     return describeClass(path, type, SchemaMember.Kind.METHOD).build();
   }
 
+  /** Omits the class's name, since results are matched by their methods. */
+  static StoredClass describeResult(Class<?> type) {
+    return describeClass("", type, SchemaMember.Kind.METHOD).clearName().build();
+  }
+
   /**
    * Returns the layout that the class named in {@code recorded} has beside {@code cellClass}, or
    * nothing if this version has no such class that it could store. It can run a static initializer.

@@ -154,16 +154,10 @@ public final class ClassHistory {
 
   /** Returns {@code recorded} with as many of the first {@code classes} as fit. */
   static RecordedSchema setClasses(RecordedSchema recorded, Iterable<StoredClass> classes) {
-    RecordedSchema.Builder result = recorded.toBuilder().clearClasses();
-    int byteCount = 0;
-    for (StoredClass entry : classes) {
-      byteCount += entry.getSerializedSize();
-      if (byteCount > MAX_CLASS_BYTES) {
-        break;
-      }
-      result.addClasses(entry);
-    }
-    return result.build();
+    return recorded.toBuilder()
+        .clearClasses()
+        .addAllClasses(SchemaHistory.limitSize(classes, MAX_CLASS_BYTES))
+        .build();
   }
 
   static boolean isUnscanned(StoredClass entry) {

@@ -41,10 +41,7 @@ final class LayoutComparison {
         problems.add(describeRemoval(member));
       }
     }
-    // Group the members by their earlier types and by their later types, because a version that
-    // swaps two members may also widen the type of one.
-    problems.addAll(listReorderings(earlierMembers));
-    problems.addAll(listReorderings(laterMembers));
+    problems.addAll(listReorderings());
     // SchemaComparison checks the types and required components of directly scanned classes.
     if (earlier.getOrigin() != StoredClass.Origin.DIRECT_SCAN
         || later.getOrigin() != StoredClass.Origin.DIRECT_SCAN) {
@@ -87,6 +84,15 @@ final class LayoutComparison {
    * Two members of one type that swap their names look like two that swap their positions, so the
    * latter has to be declared with {@code @StoredAs}.
    */
+  List<String> listReorderings() {
+    // Group the members by their earlier types and by their later types, because a version that
+    // swaps two members may also widen the type of one.
+    return Stream.of(earlierMembers, laterMembers)
+        .flatMap(typeSource -> listReorderings(typeSource).stream())
+        .distinct()
+        .toList();
+  }
+
   private List<String> listReorderings(Map<String, SchemaMember> typeSource) {
     Map<List<Object>, List<SchemaMember>> siblingsByParentAndType =
         later.getMembersList().stream()

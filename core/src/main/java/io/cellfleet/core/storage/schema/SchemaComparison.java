@@ -178,11 +178,19 @@ final class SchemaComparison {
   }
 
   static String describeRequiredAddition(SchemaMember added) {
+    if (added.getPath().endsWith(SchemaPaths.OUTCOME_SUFFIX)) {
+      return MethodComparison.describeKindChange(
+          getParentPath(added.getPath()), "now takes an outcome");
+    }
     return "Stored values lack %s, and its type %s has no empty value: make it Optional."
         .formatted(added.getPath(), formatTypes(added));
   }
 
   static String describeRequiredRemoval(SchemaMember removed) {
+    if (removed.getPath().endsWith(SchemaPaths.OUTCOME_SUFFIX)) {
+      return MethodComparison.describeKindChange(
+          getParentPath(removed.getPath()), "no longer takes an outcome");
+    }
     return "%s was removed, and the previous version cannot read a value without it: if it was renamed, %s; otherwise first deploy a version in which it is Optional."
         .formatted(removed.getPath(), describeRenameRemedy(removed));
   }
@@ -214,6 +222,21 @@ final class SchemaComparison {
         .map(SchemaMember::getPath);
   }
 
+  /** Returns the components of outcomes that either this version or a recorded one lacks. */
+  Stream<String> listOmissibleOutcomePaths() {
+    return Stream.concat(
+            declared.values().stream()
+                .filter(member ->
+                    isAdded(member) && recorded.containsKey(getParentPath(member.getPath()))),
+            recorded.values().stream()
+                .map(RecordedMember::getMember)
+                .filter(member ->
+                    !declared.containsKey(member.getPath()) && hasDeclaredParent(member.getPath())))
+        .filter(member -> member.getKind() == SchemaMember.Kind.RECORD_COMPONENT)
+        .map(SchemaMember::getPath)
+        .filter(path -> path.contains(SchemaPaths.OUTCOME_SUFFIX + "."));
+  }
+
   /** An argument is stored only if an alarm or message can call its method. */
   boolean isRequired(SchemaMember member) {
     String path = member.getPath();
@@ -233,7 +256,12 @@ final class SchemaComparison {
 
   private boolean isTriggerTarget(String path) {
     return declared.getOrDefault(path, SchemaMember.getDefaultInstance()).getTriggerTarget()
-        || getRecordedMember(path).getTriggerTarget();
+        || wasTriggerTarget(path);
+  }
+
+  /** Returns whether a recorded version can have stored work for the method {@code path}. */
+  boolean wasTriggerTarget(String path) {
+    return getRecordedMember(path).getTriggerTarget();
   }
 
   private SchemaMember getRecordedMember(String path) {

@@ -1,17 +1,18 @@
 package io.cellfleet.core.storage.schema;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.RecordedMember;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.SchemaMember;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -48,8 +49,11 @@ public final class SchemaHistory {
         throw new IncompatibleSchemaException(problems);
       }
     }
+    RecordedSchema withMethods =
+        MethodHistory.addVersion(recorded, schema, /* hasRun= */ !newVersion, comparison);
     RecordedSchema withClasses =
-        ClassHistory.addVersion(recorded, schema, /* hasRun= */ !newVersion, comparison::isStored);
+        ClassHistory.addVersion(
+            withMethods, schema, /* hasRun= */ !newVersion, comparison::isStored);
     return addMembers(
         addNonOptionalPaths(withClasses, comparison.listNonOptionalPaths().toList()),
         schema,
@@ -57,7 +61,7 @@ public final class SchemaHistory {
   }
 
   private static void checkSize(ApplicationSchema schema) {
-    int memberBytes = schema.toBuilder().clearClasses().build().getSerializedSize();
+    int memberBytes = schema.toBuilder().clearClasses().clearMethods().build().getSerializedSize();
     checkArgument(
         memberBytes <= MAX_SCHEMA_BYTES,
         "The application's stored schema has %s bytes, expected at most %s",
@@ -77,8 +81,7 @@ public final class SchemaHistory {
       RecordedSchema recorded, ApplicationSchema schema, List<RecordedMember> members) {
     long fingerprint = computeFingerprint(schema);
     if (recorded.getFingerprintsList().contains(fingerprint)
-        && clearTriggerTargets(recorded.getMembersList())
-            .containsAll(clearTriggerTargets(members))) {
+        && Set.copyOf(recorded.getMembersList()).containsAll(members)) {
       // Versions that start together would otherwise take turns at reordering the members.
       return recorded;
     }
@@ -121,15 +124,18 @@ public final class SchemaHistory {
         && !recorded.getPartialFingerprintsList().contains(schema.getPartialFingerprint());
   }
 
-  /**
-   * Returns {@code members} without {@code trigger_target}, for comparison. An earlier release did
-   * not record that flag, and a difference in it alone must not cause a write of the schema.
-   */
-  private static Set<RecordedMember> clearTriggerTargets(List<RecordedMember> members) {
-    return members.stream()
-        .map(entry ->
-            entry.toBuilder().setMember(entry.getMember().toBuilder().clearTriggerTarget()).build())
-        .collect(toSet());
+  /** Returns as many of the first {@code entries} as fit in {@code maxBytes}. */
+  static <T extends MessageLite> List<T> limitSize(Iterable<T> entries, int maxBytes) {
+    List<T> retained = new ArrayList<>();
+    int byteCount = 0;
+    for (T entry : entries) {
+      byteCount += entry.getSerializedSize();
+      if (byteCount > maxBytes) {
+        break;
+      }
+      retained.add(entry);
+    }
+    return retained;
   }
 
   static Iterable<Long> prependFingerprint(long added, List<Long> recorded) {

@@ -35,6 +35,9 @@ public record SchemaImport(SchemaStore store, BooleanSupplier hasMixedAppVersion
         .clearClasses()
         .addAllClasses(
             Iterables.filter(backup.getClassesList(), entry -> pathFilter.test(entry.getPath())))
+        .clearMethods()
+        .addAllMethods(
+            Iterables.filter(backup.getMethodsList(), entry -> pathFilter.test(entry.getPath())))
         .build();
   }
 
@@ -79,7 +82,8 @@ public record SchemaImport(SchemaStore store, BooleanSupplier hasMixedAppVersion
       members.merge(entry.getMember().getPath(), entry, SchemaImport::addTypes);
     }
     return SchemaHistory.addNonOptionalPaths(
-            addClasses(recorded, checked), checked.getNonOptionalPathsList())
+            MethodHistory.addBackup(addClasses(recorded, checked), checked),
+            checked.getNonOptionalPathsList())
         .toBuilder()
         .clearMembers()
         .addAllMembers(members.values())
@@ -94,6 +98,8 @@ public record SchemaImport(SchemaStore store, BooleanSupplier hasMixedAppVersion
     return Set.copyOf(recorded.getFingerprintsList()).containsAll(backup.getFingerprintsList())
         && Set.copyOf(recorded.getClassFingerprintsList())
             .containsAll(backup.getClassFingerprintsList())
+        && Set.copyOf(recorded.getMethodFingerprintsList())
+            .containsAll(backup.getMethodFingerprintsList())
         && Set.copyOf(recorded.getClassesList())
             .containsAll(
                 backup.getClassesList().stream().filter(ClassHistory::isUnscanned).toList());

@@ -13,6 +13,9 @@ public final class SchemaPaths {
   /** Stands for the computed part of a state's name. */
   public static final String WILDCARD = "*";
 
+  /** Follows the path of a handler in the path of its outcome. */
+  public static final String OUTCOME_SUFFIX = ".@outcome";
+
   private SchemaPaths() {}
 
   /** Returns the first part of {@code path}. */
@@ -27,6 +30,11 @@ public final class SchemaPaths {
 
   static String getName(String path) {
     return path.substring(path.lastIndexOf('.') + 1);
+  }
+
+  /** Returns a path such as {@code cart.addItem()}. */
+  public static String formatMethodPath(String cellType, String storedName) {
+    return cellType + "." + storedName + "()";
   }
 
   /** Returns whether {@code path} is that of a method, or of a member of its argument. */

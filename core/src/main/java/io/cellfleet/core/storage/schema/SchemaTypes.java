@@ -31,7 +31,7 @@ public final class SchemaTypes {
     return hasOptional(first) != hasOptional(second);
   }
 
-  private static boolean hasOptional(List<String> types) {
+  static boolean hasOptional(List<String> types) {
     return types.stream().anyMatch(type -> type.startsWith("Optional<"));
   }
 

@@ -1,0 +1,54 @@
+package io.cellfleet.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cellfleet.api.Cell;
+import io.cellfleet.api.CellContext;
+import io.cellfleet.api.Command;
+import io.cellfleet.api.StoredValue;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+@SuppressWarnings("ArrayRecordComponent") // The arrays are the subject.
+class StoredValueTest {
+  record Voucher(String code, byte... signature) {}
+
+  record Pages(List<byte[]> bitmaps) {}
+
+  @Cell("show")
+  record Show(CellContext context) {
+    private static final byte[] NO_SEATS = new byte[1];
+    private static final Pages NO_PAGES = new Pages(List.of(new byte[1]));
+
+    @Command
+    public Voucher storeVoucher(Voucher voucher) {
+      StoredValue<Voucher> stored = context.openValue("voucher", Voucher.class, voucher);
+      stored.set(voucher);
+      return stored.get();
+    }
+
+    @Command
+    public Pages modifyDefaults() {
+      StoredValue<byte[]> seats = context.openValue("seats", byte[].class, NO_SEATS);
+      StoredValue<Pages> pages = context.openValue("pages", Pages.class, NO_PAGES);
+      seats.get()[0] = 1;
+      pages.get().bitmaps().getFirst()[0] = 1;
+      return new Pages(List.of(seats.get(), pages.get().bitmaps().getFirst()));
+    }
+  }
+
+  private final TestCell<Show> show = new TestFleet(Show.class).getCell(Show.class, "id");
+
+  @Test
+  void readsRecordWithVariableArityComponent() {
+    assertThat(
+            show.callMethod(Show::storeVoucher, new Voucher("a", (byte) 1, (byte) 2)).signature())
+        .containsExactly(1, 2);
+  }
+
+  @Test
+  void returnsCopyOfMutableDefault() {
+    assertThat(show.callMethod(Show::modifyDefaults).bitmaps())
+        .containsExactly(new byte[1], new byte[1]);
+  }
+}
