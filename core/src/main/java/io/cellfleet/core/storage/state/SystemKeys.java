@@ -30,6 +30,7 @@ final class SystemKeys {
   static final ByteString TASK_DATE_PREFIX = createKey(0x09);
   static final ByteString AWAITED_PREFIX = createKey(0x0A);
   static final ByteString READY_PREFIX = createKey(0x0B);
+  static final ByteString MESSAGE_BALANCE = createKey(0x0F);
 
   /**
    * A run that has this key deletes every older entry above it: the alarms and the state of the
