@@ -6,7 +6,8 @@
  *
  * Properties: a claim or a reader of the bucket that reports no damage finds every acknowledged write,
  * no write follows a state that the shard lacks, and a claim never makes a second owner while the
- * successor can acknowledge.
+ * successor can acknowledge. The stored record lists no deleted layer, although the rival's claim may
+ * spill the owner's write into a layer that the successor's own claim lacks.
  */
 mtype:variant = {
   AS_BUILT,
@@ -16,6 +17,7 @@ mtype:variant = {
   CLAIM_IGNORES_PREPARATION, /* The rival claims a prepared shard for itself. */
   PREPARE_TWICE,             /* The rival replaces the successor in the record. */
   OWNER_REPLACES_PREPARATION, /* The fenced owner reads the prepared record, and hands the shard off. */
+  SWEEP_UNCONFIRMED,         /* The successor sweeps by the record that it has built. */
   READ_WITHOUT_SUCCESSOR,    /* A reader of a prepared record reads only the owner's log. */
   READ_SUCCESSOR_TOO_EARLY   /* A reader adds the successor's log to records that are not final. */
 };
@@ -30,6 +32,8 @@ mtype:variant = {
 byte record, mark;
 bool was_prepared, was_put_back, is_claiming;
 bool claim_has_owner_write, claim_has_successor_write;
+
+bool layer_exists, record_lists_layer, successor_confirmed;
 
 bool owner_stored, owner_acknowledged, owner_recovered, owner_retired;
 bool successor_serving, successor_saw_write, successor_stored, successor_acknowledged, successor_fenced;
@@ -57,7 +61,12 @@ active proctype successor() {
        successor_saw_write = owner_stored && !owner_retired }
   :: d_step { successor_serving && !successor_fenced -> successor_stored = true }
   :: d_step { successor_stored -> successor_acknowledged = true }
-  :: d_step { successor_serving && record == PREPARED -> record = SUCCEEDED }
+  :: d_step { successor_serving && record == PREPARED -> record = SUCCEEDED; record_lists_layer = false }
+  :: d_step { successor_serving && record == SUCCEEDED && !record_lists_layer && !was_put_back ->
+       successor_confirmed = true }
+  :: d_step { layer_exists && successor_serving && (successor_confirmed || VARIANT == SWEEP_UNCONFIRMED) ->
+       layer_exists = false;
+       printf("successor: deletes the rival's layer\n") }
   :: assert(!successor_serving || successor_saw_write == owner_stored)
   od
 }
@@ -68,6 +77,7 @@ active proctype environment() {
   :: owner_recovered = true
   :: d_step { owner_recovered && mark >= SUCCEEDED -> owner_retired = true }
   :: successor_fenced = true
+  :: assert(!record_lists_layer || layer_exists || was_put_back)
   :: atomic { !was_put_back && !is_claiming && record > OWNED ->
        was_put_back = true;
        if
@@ -80,7 +90,7 @@ active proctype environment() {
 
 active proctype rival() {
   byte expected, next;
-  bool has_owner_write, has_successor_write;
+  bool has_owner_write, has_successor_write, has_spilled;
   do
   :: d_step { record >= mark && !is_claiming &&
               (record == OWNED || (record == PREPARED && VARIANT == PREPARE_TWICE)) ->
@@ -90,18 +100,24 @@ active proctype rival() {
        expected = record;
        next = (record == PREPARED && VARIANT != CLAIM_IGNORES_PREPARATION -> SUCCEEDED : CLAIMED);
        has_owner_write = owner_stored;
-       has_successor_write = false }
+       has_successor_write = false;
+       has_spilled = record_lists_layer }
+  :: d_step { is_claiming && expected <= PREPARED_BY_RIVAL && !has_spilled ->
+       has_spilled = true;
+       layer_exists = true }
   :: d_step { record >= mark && record == SUCCEEDED && successor_fenced ->
        is_claiming = true;
        expected = record;
        next = CLAIMED;
        has_owner_write = owner_stored;
-       has_successor_write = successor_stored }
+       has_successor_write = successor_stored;
+       has_spilled = record_lists_layer }
   :: d_step { is_claiming ->
        is_claiming = false;
        if
        :: record == expected ->
             record = next;
+            record_lists_layer = has_spilled;
             claim_has_owner_write = has_owner_write;
             claim_has_successor_write = has_successor_write;
             printf("rival: replaces version=%d by version=%d\n", expected, next)

@@ -15,6 +15,8 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
 import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.storage.bucket.DeletionQueue;
+import io.cellfleet.core.storage.bucket.Versioned;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -136,6 +138,40 @@ class ArchitectureTest {
                         && !call.isDeclaredInLambda()
                         && call.getTargetOwner().isEquivalentTo(TaskScope.class)
                         && call.getName().matches("repeat.*|schedule.*")))
+        .check(CORE_CLASSES);
+  }
+
+  /** {@code KeyFileSweeper} deletes by a file's expiry date, whatever a record lists. */
+  @Test
+  void shardsDeleteFilesOnlyThroughShardFiles() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            getPackagePattern("shard"), getPackagePattern("cell"), getPackagePattern("operations"))
+        .and()
+        .doNotHaveSimpleName("KeyFileSweeper")
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.<JavaAccess<?>>describe(
+                "the access deletes a file", ArchitectureTest::deletesFile))
+        .check(CORE_CLASSES);
+  }
+
+  private static boolean deletesFile(JavaAccess<?> access) {
+    return access.getTargetOwner().isEquivalentTo(DeletionQueue.class)
+        && access.getName().startsWith("enqueue");
+  }
+
+  /** The two exceptions pass on a version that the bucket has confirmed to a peer. */
+  @Test
+  void onlyStorageCreatesConfirmedVersions() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(getPackagePattern("storage"))
+        .and()
+        .haveNameNotMatching(".*\\.(HandoffReceiver|HeartbeatMonitor)")
+        .should()
+        .callConstructor(Versioned.class, Object.class, String.class)
         .check(CORE_CLASSES);
   }
 

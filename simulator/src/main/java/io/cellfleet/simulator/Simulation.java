@@ -43,6 +43,7 @@ import io.cellfleet.simulator.invariant.InitialDates;
 import io.cellfleet.simulator.invariant.MutableKeysNeverDeleted;
 import io.cellfleet.simulator.invariant.NoFailureWithoutFault;
 import io.cellfleet.simulator.invariant.ReadyOnlyWithLiveLease;
+import io.cellfleet.simulator.invariant.ReferencedObjectsNeverDeleted;
 import io.cellfleet.simulator.invariant.ResponseDeadline;
 import io.cellfleet.simulator.messaging.ScriptCell;
 import io.cellfleet.simulator.restore.RestoreWorkload;
@@ -92,6 +93,7 @@ public final class Simulation {
                 new ReadyOnlyWithLiveLease(queue),
                 new HealthyNodeNeverFenced(),
                 new MutableKeysNeverDeleted(),
+                new ReferencedObjectsNeverDeleted(world, corruption),
                 new BoundedOwnershipRecords(),
                 new FormatOrder(),
                 new AccurateCorruptionErrors(corruption),

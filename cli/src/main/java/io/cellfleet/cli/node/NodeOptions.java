@@ -228,6 +228,7 @@ final class NodeOptions extends OptionGroup {
         defaults.sharedLogBytesPerSecond(),
         defaults.hotShardRequestRate(),
         defaults.maxSmallFleetSize(),
+        defaults.minBacklogBytes(),
         defaults.messageLimits());
   }
 

@@ -128,6 +128,14 @@ public final class CommitLog {
   }
 
   /**
+   * Like {@link #countBytesFrom}, from the start of the roll-up that holds {@code sequence}, which
+   * is dropped only whole.
+   */
+  public long countRetainedBytesFrom(long sequence) {
+    return Math.max(countBytesFrom(sequence), rollUps.countPublishedBytesFrom(sequence));
+  }
+
+  /**
    * In a callback of {@link #awaitCommit}, describes the confirmation that committed the record.
    */
   public CommitTiming getLatestTiming() {

@@ -146,6 +146,17 @@ public final class RollUpWriter {
   }
 
   /**
+   * Returns the bytes of the published roll-ups that the lease keeps for the record with {@code
+   * sequence}.
+   */
+  long countPublishedBytesFrom(long sequence) {
+    return lease.getPublishedLease().getRollUpsList().stream()
+        .filter(rollUp -> rollUp.getLastSequence() >= sequence)
+        .mapToLong(rollUp -> LayerStore.countBytes(rollUp.getLayer()))
+        .sum();
+  }
+
+  /**
    * Stores changes that are too large to repeat in overlapping segments, in one object. Returns a
    * reference to each, for a record. The object lasts until no record needs any of them.
    */

@@ -15,6 +15,7 @@ import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.lease.LeaseKeeper;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
+import io.cellfleet.core.storage.ownership.ShardFiles;
 import io.cellfleet.core.storage.settings.SettingsPoller;
 import io.cellfleet.core.storage.settings.SettingsStore;
 
@@ -29,6 +30,7 @@ public final class StorageSubsystem {
   public final OwnershipStore ownershipRecords;
   public final LeaseKeeper lease;
   public final DeletionQueue deletions;
+  public final ShardFiles shardFiles;
   public final SettingsPoller settings;
 
   public StorageSubsystem(IncarnationContext context, ObjectStore store, Lease initialLease) {
@@ -42,6 +44,7 @@ public final class StorageSubsystem {
     ownershipRecords = new OwnershipStore(scope, bucket);
     lease = new LeaseKeeper(scope, leases, initialLease, lifecycle::endIncarnation);
     deletions = new DeletionQueue(scope, context.clock(), bucket);
+    shardFiles = new ShardFiles(deletions);
     settings = new SettingsPoller(scope, new SettingsStore(scope, bucket));
     deletions.setLayerFilter(
         new RetainedFiles(scope, bucket, settings, deletions::enqueueUnreferenced)

@@ -55,6 +55,7 @@ final class TemporaryFleet implements AutoCloseable {
           Tuning.DEFAULT.sharedLogBytesPerSecond(),
           Tuning.DEFAULT.hotShardRequestRate(),
           Tuning.DEFAULT.maxSmallFleetSize(),
+          Tuning.DEFAULT.minBacklogBytes(),
           Tuning.DEFAULT.messageLimits());
 
   private final Deque<NodeServer> servers = new ArrayDeque<>();

@@ -478,6 +478,7 @@ final class FixtureGenerator {
         Tuning.DEFAULT.sharedLogBytesPerSecond(),
         Tuning.DEFAULT.hotShardRequestRate(),
         Tuning.DEFAULT.maxSmallFleetSize(),
+        Tuning.DEFAULT.minBacklogBytes(),
         Tuning.DEFAULT.messageLimits());
   }
 

@@ -5,6 +5,7 @@ import static io.cellfleet.simulator.environment.Choice.EXHAUSTED_LOG_WINDOWS;
 import static io.cellfleet.simulator.environment.Choice.ISOLATION_WITH_WRONG_CLOCK;
 import static io.cellfleet.simulator.environment.Choice.REPEATS_ACROSS_HANDOFF;
 import static io.cellfleet.simulator.environment.Choice.RETURNED_SHARD;
+import static io.cellfleet.simulator.environment.Choice.RIVAL_CLAIM;
 import static io.cellfleet.simulator.environment.Choice.STALLED_HANDOFF_RECORD;
 import static io.cellfleet.simulator.environment.Choice.STALLED_PREPARED_CLAIM;
 import static io.cellfleet.simulator.environment.Choice.STALLED_RECOVERY;
@@ -58,6 +59,8 @@ public record OwnershipRaces(
             STALLED_HANDOFF_RECORD,
             STALLED_PREPARED_CLAIM,
             STALLED_PREPARED_CLAIM,
+            RIVAL_CLAIM,
+            RIVAL_CLAIM,
             UNCOMMITTED_TRANSFER,
             ISOLATION_WITH_WRONG_CLOCK,
             SUCCESSIVE_DRAINS,
@@ -75,6 +78,7 @@ public record OwnershipRaces(
               target, () -> operator.terminateNode(target, STALL_NANOS, /* restart= */ true));
       case STALLED_PREPARED_CLAIM ->
           stallNextRecord(target, () -> crashProcess(target, STALL_NANOS));
+      case RIVAL_CLAIM -> delaySuccessor(target);
       case UNCOMMITTED_TRANSFER -> loseTransfer(target);
       case ISOLATION_WITH_WRONG_CLOCK -> {
         injector.injectFault(FaultKind.CLOCK_RATE, target, 5 * Nanos.SECOND);
@@ -182,6 +186,10 @@ public record OwnershipRaces(
     }
     clients.sendWriteBurst(source, 0, Nanos.SECOND / 2);
     world.queue().runFor(Nanos.SECOND / 2);
+    // Another fault may have paused the source, and only a running process can begin a drain.
+    if (!source.isRunning()) {
+      return;
+    }
     removeSource.run();
     processes.forEach(process -> clients.sendWriteBurst(process, 0, 3 * Nanos.SECOND));
     world.queue().runFor(world.random().nextLong(5 * Nanos.SECOND));
@@ -191,6 +199,44 @@ public record OwnershipRaces(
     }
     fleet.getProcesses().forEach(process -> crashProcess(process, Nanos.SECOND));
     world.queue().runFor(10 * Nanos.SECOND);
+  }
+
+  /**
+   * Another node stores the claims that a successor has prepared, and the successor then serves
+   * from its own. No node can store a record of its own shards, so their backlogs fill.
+   */
+  private void delaySuccessor(NodeProcess owner) {
+    if (!owner.isReady()) {
+      return;
+    }
+    String resultPrefix = "records/" + owner.getIncarnation().orElseThrow();
+    for (NodeProcess process : fleet.getProcesses()) {
+      new MessageFaults(schedule, STALL_NANOS, 1)
+          .failStoreRequests(
+              process,
+              FaultKind.STORE_REQUEST_LOSS,
+              "records that name their writer as the owner",
+              request -> assignsShard(request, process));
+      clients.sendWriteBurst(process, 0, 3 * Nanos.SECOND);
+    }
+    world.queue().runFor(3 * Nanos.SECOND);
+    crashProcess(owner, STALL_NANOS);
+    fleet
+        .getStepFaults()
+        .waitForStoreRequest(
+            (_, request) ->
+                findWrittenRecord(request).filter(OwnershipRecord::getSuccessorClaims).isPresent(),
+            5 * Nanos.SECOND)
+        .ifPresent(successor ->
+            new MessageFaults(schedule, world.random().nextLong(Nanos.SECOND, 6 * Nanos.SECOND), 1)
+                .failStoreRequests(
+                    successor,
+                    FaultKind.STORE_REQUEST_LOSS,
+                    "reads of the recovered records",
+                    request ->
+                        request instanceof StoreRequest.GetRange read
+                            && read.key().startsWith(resultPrefix)));
+    world.queue().runFor(STALL_NANOS);
   }
 
   /** A draining node can prepare handoffs but commit nothing, and crashes. */

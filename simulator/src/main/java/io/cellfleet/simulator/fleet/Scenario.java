@@ -140,10 +140,11 @@ public record Scenario(
         random.nextBoolean(0.05)
             ? Tuning.DEFAULT
             : mode == Mode.MESSAGING || mode == Mode.RESTORE || mode == Mode.HISTORY
-                ? drawTuning(random, Tuning.DEFAULT.maxCellBytes(), drawMessageLimits(random))
+                ? drawTuning(mode, random, Tuning.DEFAULT.maxCellBytes(), drawMessageLimits(random))
                 : mode.usesCalls()
-                    ? drawTuning(random, Tuning.DEFAULT.maxCellBytes(), drawCallLimits(random))
-                    : drawTuning(random, maxCellBytes, MessageLimits.DEFAULT),
+                    ? drawTuning(
+                        mode, random, Tuning.DEFAULT.maxCellBytes(), drawCallLimits(random))
+                    : drawTuning(mode, random, maxCellBytes, MessageLimits.DEFAULT),
         random.nextBoolean() || random.isForced(Choice.SMALL_MEMORY)
             ? (maxCellBytes + 4_096) * random.nextLogUniform(2, 16)
             : 256 << 20,
@@ -188,7 +189,7 @@ public record Scenario(
   }
 
   private static Tuning drawTuning(
-      SeededRandom random, long maxCellBytes, MessageLimits messageLimits) {
+      Mode mode, SeededRandom random, long maxCellBytes, MessageLimits messageLimits) {
     int shardsPerNode = (int) random.nextLogUniform(1, 4);
     int maxShardCells = (int) random.nextLogUniform(2, 64);
     return new Tuning(
@@ -205,6 +206,11 @@ public record Scenario(
         random.drawChoice(Choice.LARGE_FLEET_RULES, 0.2)
             ? random.nextInt(1, 4)
             : Tuning.DEFAULT.maxSmallFleetSize(),
+        // With a small memory limit, the backlog then fills. The other modes forbid refusals
+        // without a fault.
+        mode == Mode.OWNERSHIP && random.drawChoice(Choice.SMALL_BACKLOG, 0.7)
+            ? 0
+            : Tuning.DEFAULT.minBacklogBytes(),
         messageLimits);
   }
 

@@ -53,6 +53,7 @@ final class MutationCommand implements Callable<Integer> {
           "PreconditionsHold",
           "MonotonicGenerations",
           "AccurateCorruptionErrors",
+          "ReferencedObjectsNeverDeleted",
           "CommittedHistory",
           "ScriptModel",
           "MessageDelivery",

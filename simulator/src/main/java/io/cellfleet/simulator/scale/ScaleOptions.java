@@ -104,6 +104,7 @@ final class ScaleOptions {
         defaults.sharedLogBytesPerSecond() * requestRate / FULL_REQUEST_RATE,
         defaults.hotShardRequestRate(),
         defaults.maxSmallFleetSize(),
+        defaults.minBacklogBytes(),
         defaults.messageLimits());
   }
 }

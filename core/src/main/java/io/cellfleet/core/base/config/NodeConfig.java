@@ -31,7 +31,7 @@ public record NodeConfig(
    * Returns the backlog at which commands are refused. It bounds the work of a drain or a recovery.
    */
   public long getMaxUncheckpointedBytes() {
-    return Math.clamp(memoryLimitBytes / 4, 16L << 20, 96L << 20);
+    return Math.clamp(memoryLimitBytes / 4, tuning.minBacklogBytes(), 96L << 20);
   }
 
   /**

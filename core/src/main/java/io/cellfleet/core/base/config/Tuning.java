@@ -19,6 +19,7 @@ import java.time.Duration;
  *     and from the fourth log on for twice that; overlap writes each byte about twenty times
  * @param hotShardRequestRate the requests per second from which a shard is placed by its load
  * @param maxSmallFleetSize a fleet with more nodes extends its leases, and has a directory
+ * @param minBacklogBytes the least budget for uncheckpointed changes, whatever the memory limit
  */
 public record Tuning(
     int shardsPerNode,
@@ -32,6 +33,7 @@ public record Tuning(
     long sharedLogBytesPerSecond,
     long hotShardRequestRate,
     int maxSmallFleetSize,
+    long minBacklogBytes,
     MessageLimits messageLimits) {
   public static final Tuning DEFAULT =
       new Tuning(
@@ -46,6 +48,7 @@ public record Tuning(
           4 << 20,
           800,
           200,
+          16 << 20,
           MessageLimits.DEFAULT);
 
   /**

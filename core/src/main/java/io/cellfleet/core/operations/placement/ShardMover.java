@@ -260,7 +260,7 @@ final class ShardMover {
   }
 
   private Stream<Move> listMovesWithin(Shard shard, Duration duration) {
-    return shard.getRecord().value().getMovesList().stream()
+    return shard.getRecord().getMovesList().stream()
         .filter(move -> clock.getDateSeconds() - move.getDateSeconds() < duration.toSeconds());
   }
 }

@@ -83,8 +83,7 @@ final class FormatUpgrader {
 
   private CompletableFuture<Void> upgradeShard(Shard shard) {
     return shards
-        .updateRecord(
-            shard, shard.getRecord().value().toBuilder().setFormatVersion(FormatVersion.FORMAT_2))
+        .updateRecord(shard, shard.getRecord().toBuilder().setFormatVersion(FormatVersion.FORMAT_2))
         .thenAccept(shard::adoptCheckpoint);
   }
 }

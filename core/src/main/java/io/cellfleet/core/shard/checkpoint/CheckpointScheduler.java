@@ -170,11 +170,19 @@ final class CheckpointScheduler {
     shards.listShards().stream()
         .filter(shard -> !shard.isBusy() && shard.getUncheckpointedBytes() > 0)
         .filter(Checkpointer::allowsCheckpointBeforeMove)
-        .filter(shard ->
-            commitLog.countBytesFrom(shard.getFirstUncheckpointedSequence()) >= 2 * logTargetBytes)
+        .filter(this::retainsHalfOfBudget)
         .sorted(Comparator.comparingLong(Shard::getFirstUncheckpointedSequence))
         .limit(MAX_CONCURRENT_OPERATIONS - runningCount)
         .forEachOrdered(shard -> startOperation(shard, checkpointer::checkpointShard));
+  }
+
+  /**
+   * A roll-up that the store has delayed can be so large that one recent record keeps the budget
+   * exhausted.
+   */
+  private boolean retainsHalfOfBudget(Shard shard) {
+    return commitLog.countRetainedBytesFrom(shard.getFirstUncheckpointedSequence())
+        >= 2 * logTargetBytes;
   }
 
   private boolean isSplitAllowed() {
@@ -247,6 +255,7 @@ final class CheckpointScheduler {
     return shard.getUncheckpointedBytes() >= maxBytes
         || checkpointer.isMaintenanceUrgent(shard)
         || commitLog.countBytesFrom(shard.getFirstUncheckpointedSequence()) >= logTargetBytes
+        || retainsHalfOfBudget(shard)
         || (hasElapsed(period, period.length())
             && (hasElapsed(
                     period,

@@ -39,15 +39,24 @@ public final class CheckpointSubsystem {
             shards,
             new PurgeSchedule(horizon, storage.settings),
             memory,
-            storage.deletions,
+            storage.shardFiles,
             counters,
             lifecycle::isReady);
     checkpointer =
         new Checkpointer(
-            scope, layers, shards, commitLog, compactor, horizon, memory, keys, counters);
+            scope,
+            layers,
+            shards,
+            commitLog,
+            compactor,
+            storage.shardFiles,
+            horizon,
+            memory,
+            keys,
+            counters);
     var splitter =
         new ShardSplitter(
-            layers, shards, commitLog, storage.deletions, horizon, memory, keys, counters);
+            layers, shards, commitLog, storage.shardFiles, horizon, memory, keys, counters);
     var scheduler =
         new CheckpointScheduler(
             scope,
@@ -61,7 +70,7 @@ public final class CheckpointSubsystem {
             lifecycle::isReady,
             lifecycle::isReleasingShards);
     var sweeper =
-        new LayerSweeper(storage.bucket, shards, storage.deletions, cluster.barrier, compactor);
+        new LayerSweeper(storage.bucket, shards, storage.shardFiles, cluster.barrier, compactor);
     var verifier = new DamagedLayerVerifier(shards, layers, memory);
     var preloader = new IndexPreloader(layers, storage.indexes, shards, compactor, memory);
 

@@ -9,13 +9,13 @@ import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.StoredKeys;
 import io.cellfleet.core.shard.keys.KeyCheckpointer;
-import io.cellfleet.core.shard.keys.KeyCheckpointer.KeyUpdate;
 import io.cellfleet.core.shard.memory.MemoryBudget;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.layer.CompactionPolicy;
 import io.cellfleet.core.storage.layer.LayerStore;
+import io.cellfleet.core.storage.ownership.ShardFiles;
 import io.cellfleet.core.storage.state.CellChanges;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +36,7 @@ public final class Checkpointer {
   private final OwnedShards shards;
   private final CommitLog commitLog;
   private final LayerCompactor compactor;
+  private final ShardFiles files;
   private final ExpiryHorizon horizon;
   private final Counters counters;
   private final MemoryBudget memory;
@@ -47,6 +48,7 @@ public final class Checkpointer {
       OwnedShards shards,
       CommitLog commitLog,
       LayerCompactor compactor,
+      ShardFiles files,
       ExpiryHorizon horizon,
       MemoryBudget memory,
       KeyCheckpointer keys,
@@ -56,6 +58,7 @@ public final class Checkpointer {
     this.shards = shards;
     this.commitLog = commitLog;
     this.compactor = compactor;
+    this.files = files;
     this.horizon = horizon;
     this.memory = memory;
     this.keys = keys;
@@ -75,22 +78,23 @@ public final class Checkpointer {
   public CompletableFuture<Void> checkpointShard(Shard shard) {
     long sequence = commitLog.getCommittedSequence();
     List<CellChange> changes = shard.listUncheckpointedChanges(sequence);
-    CompletableFuture<KeyUpdate> keyUpdate = keys.prepareUpdate(shard, changes);
+    CompletableFuture<StoredKeys> nextKeys = keys.prepareUpdate(shard, changes);
     // BacklogBudget already bounds the changes, so the flush passes no buffer limiter.
     CompletableFuture<List<Layer>> flushed =
         memory.runAfterEviction(shard.getUncheckpointedBytes(), () -> writeChanges(shard, changes));
-    return CompletableFuture.allOf(flushed, keyUpdate)
+    return CompletableFuture.allOf(flushed, nextKeys)
         .thenCompose(_ -> {
           OwnershipRecord.Builder record = buildCheckpoint(shard, sequence);
           compactor.applyResults(shard, record);
           PurgeSchedule.addDates(record, shard.listUncheckpointedDeletions(), horizon);
-          setKeys(record, keyUpdate.resultNow().keys());
+          setKeys(record, nextKeys.resultNow());
           return shards.updateRecord(shard, record.addAllLayers(flushed.resultNow()));
         })
         .thenAccept(record -> {
+          files.deleteDropped(shard.getRecord(), record);
           shard.adoptCheckpoint(record);
           compactor.completePublication(shard);
-          keys.deleteDroppedRuns(keyUpdate.resultNow());
+
           counters.increment(Counters.Event.CHECKPOINTS);
         });
   }
@@ -105,9 +109,7 @@ public final class Checkpointer {
 
   /** Returns the record of {@code shard} without the changes up to {@code sequence}. */
   static OwnershipRecord.Builder buildCheckpoint(Shard shard, long sequence) {
-    return shard.getRecord().value().toBuilder()
-        .clearInlineChanges()
-        .setCheckpointSequence(sequence);
+    return shard.getRecord().toBuilder().clearInlineChanges().setCheckpointSequence(sequence);
   }
 
   /** A record of format 1 gets no such field. */
@@ -125,6 +127,6 @@ public final class Checkpointer {
         .compute(() -> CellChanges.mergeByCell(changes, horizonDateSeconds))
         .thenCompose(merged ->
             layers.writeCheckpoint(
-                shard.getRecord().value(), shard.getGeneration(), merged, Priority.CHECKPOINT));
+                shard.getRecord(), shard.getGeneration(), merged, Priority.CHECKPOINT));
   }
 }

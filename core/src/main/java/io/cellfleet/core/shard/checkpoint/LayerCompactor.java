@@ -12,13 +12,13 @@ import io.cellfleet.core.shard.memory.MemoryBudget;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
-import io.cellfleet.core.storage.bucket.DeletionQueue;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.layer.CheckpointWriter;
 import io.cellfleet.core.storage.layer.CompactionPolicy;
 import io.cellfleet.core.storage.layer.LayerRewriter;
 import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.layer.Layers;
+import io.cellfleet.core.storage.ownership.ShardFiles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -72,7 +72,7 @@ final class LayerCompactor {
 
     Job(Shard shard, List<Layer> inputs, boolean isLarge, @Nullable Purge purge) {
       this.shard = shard;
-      this.record = shard.getRecord().value();
+      this.record = shard.getConfirmedRecord().value();
       this.inputs = inputs;
       this.damagedLayers = shard.listDamagedLayers();
       this.isLarge = isLarge;
@@ -85,7 +85,7 @@ final class LayerCompactor {
   private final OwnedShards shards;
   private final PurgeSchedule purges;
   private final MemoryBudget memory;
-  private final DeletionQueue deletions;
+  private final ShardFiles files;
   private final Counters counters;
   private final BooleanSupplier enabled;
 
@@ -104,7 +104,7 @@ final class LayerCompactor {
       OwnedShards shards,
       PurgeSchedule purges,
       MemoryBudget memory,
-      DeletionQueue deletions,
+      ShardFiles files,
       Counters counters,
       BooleanSupplier enabled) {
     this.scope = scope;
@@ -112,7 +112,7 @@ final class LayerCompactor {
     this.shards = shards;
     this.purges = purges;
     this.memory = memory;
-    this.deletions = deletions;
+    this.files = files;
     this.counters = counters;
     this.enabled = enabled;
     // A shard that has left must not keep its cells in memory, and this node may soon stop.
@@ -158,12 +158,12 @@ final class LayerCompactor {
     }
   }
 
-  /** Deletes the layers that the record of {@link #applyResults} has dropped. */
+  /** Ends the jobs whose results the record of {@link #applyResults} lists. */
   void completePublication(Shard shard) {
     for (Job job : List.copyOf(jobs.get(shard))) {
       if (job.state == JobState.PUBLISHING) {
         removeJob(job);
-        job.replacements.keySet().forEach(deletions::enqueueLayer);
+
         // A layer that was repaired during the purge needs another one.
         if (job.purge != null && shard.listDamagedLayers().containsAll(job.damagedLayers)) {
           shard.setSkippedPurgeDateSeconds(job.purge.horizonDateSeconds());
@@ -192,7 +192,7 @@ final class LayerCompactor {
     List<Shard> candidates = new ArrayList<>(shards.listShards());
     // Each shard is first in turn, so that none starves while more jobs are due than can run.
     Collections.rotate(candidates, roundCount++);
-    candidates.removeIf(Shard::isFrozen);
+    candidates.removeIf(shard -> shard.isFrozen() || shard.findConfirmedRecord().isEmpty());
     candidates.stream().filter(purges::isDue).forEach(this::startPurge);
     candidates.forEach(this::startMerge);
   }
@@ -312,7 +312,7 @@ final class LayerCompactor {
 
   private void discardJob(Job job) {
     removeJob(job);
-    job.outputKeys.forEach(deletions::enqueueLayer);
+    files.deleteUnpublished(job.outputKeys);
   }
 
   private void removeJob(Job job) {

@@ -9,10 +9,10 @@ import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.storage.bucket.Bucket;
-import io.cellfleet.core.storage.bucket.DeletionQueue;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.lease.BucketBarrier;
 import io.cellfleet.core.storage.ownership.LayerKeys;
+import io.cellfleet.core.storage.ownership.ShardFiles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,10 +26,11 @@ import java.util.concurrent.CompletableFuture;
  * time.
  *
  * <p>A layer can be published only under the generation that wrote it. One from an earlier
- * generation that the record does not reference is therefore garbage for good, whatever writes are
- * still delayed, and even if this node has been fenced meanwhile. One from the current generation
- * is garbage only if it existed while this node was unfenced, since a claim writes layers under the
- * generation that it replaces, and if no operation of this node can still publish it.
+ * generation that a confirmed record does not reference is therefore garbage for good, whatever
+ * writes are still delayed, and even if this node has been fenced meanwhile. One from the current
+ * generation is garbage only if it existed while this node was unfenced, since a claim writes
+ * layers under the generation that it replaces, and if no operation of this node can still publish
+ * it.
  */
 final class LayerSweeper {
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(20);
@@ -42,7 +43,7 @@ final class LayerSweeper {
 
   private final Bucket bucket;
   private final OwnedShards shards;
-  private final DeletionQueue deletions;
+  private final ShardFiles files;
   private final BucketBarrier barrier;
   private final LayerCompactor compactor;
   private final Set<Shard> sweptShards = new HashSet<>();
@@ -51,13 +52,13 @@ final class LayerSweeper {
   LayerSweeper(
       Bucket bucket,
       OwnedShards shards,
-      DeletionQueue deletions,
+      ShardFiles files,
       BucketBarrier barrier,
       LayerCompactor compactor) {
     this.compactor = compactor;
     this.bucket = bucket;
     this.shards = shards;
-    this.deletions = deletions;
+    this.files = files;
     this.barrier = barrier;
     // A shard that has left must not keep its cells in memory.
     shards.addListener(_ -> sweptShards.removeIf(shard -> !shards.contains(shard)));
@@ -75,7 +76,7 @@ final class LayerSweeper {
   }
 
   private CompletableFuture<Void> sweepNextShard() {
-    List<Shard> owned = shards.listShards();
+    List<Shard> owned = listConfirmedShards();
     if (owned.isEmpty()) {
       return completedFuture(null);
     }
@@ -86,7 +87,7 @@ final class LayerSweeper {
         .listKeys(LayerKeys.getPrefix(shard.getId()), "", Priority.SWEEP)
         .thenCompose(keys -> {
           List<String> earlierKeys = listUnreferenced(shard, keys, shard.getGeneration());
-          earlierKeys.forEach(deletions::enqueueLayer);
+          files.deleteUnreferenced(earlierKeys, shard.getConfirmedRecord());
           List<String> currentKeys =
               new ArrayList<>(listUnreferenced(shard, keys, shard.getGeneration() + 1));
           currentKeys.removeAll(earlierKeys);
@@ -96,13 +97,20 @@ final class LayerSweeper {
         });
   }
 
+  private List<Shard> listConfirmedShards() {
+    return shards.listShards().stream()
+        .filter(shard -> shard.findConfirmedRecord().isPresent())
+        .toList();
+  }
+
   private Optional<Shard> findUnsweptShard() {
-    return shards.listShards().stream().filter(shard -> !sweptShards.contains(shard)).findFirst();
+    return listConfirmedShards().stream().filter(shard -> !sweptShards.contains(shard)).findFirst();
   }
 
   private void deleteIfIdle(Shard shard, List<String> keys) {
     if (shards.contains(shard) && !shard.isBusy() && !shard.isFrozen()) {
-      listUnreferenced(shard, keys, shard.getGeneration() + 1).forEach(deletions::enqueueLayer);
+      files.deleteUnreferenced(
+          listUnreferenced(shard, keys, shard.getGeneration() + 1), shard.getConfirmedRecord());
     }
   }
 

@@ -112,7 +112,7 @@ public record PurgeSchedule(ExpiryHorizon horizon, SettingsPoller settings) {
 
   /** The purges that damage has left pending are not due again before its repair. */
   boolean isDue(Shard shard) {
-    OwnershipRecord record = shard.getRecord().value();
+    OwnershipRecord record = shard.getRecord();
     return Stream.concat(
             record.getPurgeDatesSecondsList().stream(),
             record.getCellPurgesList().stream().map(CellPurge::getDateSeconds))
@@ -120,7 +120,7 @@ public record PurgeSchedule(ExpiryHorizon horizon, SettingsPoller settings) {
   }
 
   Purge selectPurge(Shard shard) {
-    return Purge.select(shard.getRecord().value(), horizon.getDateSeconds());
+    return Purge.select(shard.getRecord(), horizon.getDateSeconds());
   }
 
   /** Adds to {@code record} the purge dates of the deletions among {@code changes}. */

@@ -13,13 +13,12 @@ import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.SplitState;
+import io.cellfleet.core.proto.StoredKeys;
 import io.cellfleet.core.shard.keys.KeyCheckpointer;
-import io.cellfleet.core.shard.keys.KeyCheckpointer.KeyUpdate;
 import io.cellfleet.core.shard.memory.MemoryBudget;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
-import io.cellfleet.core.storage.bucket.DeletionQueue;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.layer.CheckpointWriter;
 import io.cellfleet.core.storage.layer.LayerRewriter;
@@ -27,6 +26,7 @@ import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.layer.Layers;
 import io.cellfleet.core.storage.layer.ShardContent;
 import io.cellfleet.core.storage.ownership.LayerKeys;
+import io.cellfleet.core.storage.ownership.ShardFiles;
 import io.cellfleet.core.storage.ownership.ShardId;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +53,7 @@ final class ShardSplitter {
   private final LayerStore layers;
   private final OwnedShards shards;
   private final CommitLog commitLog;
-  private final DeletionQueue deletions;
+  private final ShardFiles files;
   private final ExpiryHorizon horizon;
   private final MemoryBudget memory;
   private final KeyCheckpointer keys;
@@ -66,7 +66,7 @@ final class ShardSplitter {
       LayerStore layers,
       OwnedShards shards,
       CommitLog commitLog,
-      DeletionQueue deletions,
+      ShardFiles files,
       ExpiryHorizon horizon,
       MemoryBudget memory,
       KeyCheckpointer keys,
@@ -74,7 +74,7 @@ final class ShardSplitter {
     this.layers = layers;
     this.shards = shards;
     this.commitLog = commitLog;
-    this.deletions = deletions;
+    this.files = files;
     this.horizon = horizon;
     this.memory = memory;
     this.keys = keys;
@@ -98,14 +98,14 @@ final class ShardSplitter {
         shard.getId().getChildren().stream().map(child -> buildChild(parent, child)).toList();
     var finished = new CompletableFuture<Boolean>();
     List<String> newKeys = new ArrayList<>();
-    CompletableFuture<KeyUpdate> keyUpdate = keys.prepareUpdate(shard, changes);
+    CompletableFuture<StoredKeys> nextKeys = keys.prepareUpdate(shard, changes);
     CompletableFuture<Void> written =
-        keyUpdate.thenCompose(update ->
+        nextKeys.thenCompose(parentKeys ->
             Futures.runAll(
                 children,
                 child -> {
                   Checkpointer.setKeys(
-                      child, keys.selectChild(shard, update, new ShardId(child.getShard())));
+                      child, keys.selectChild(shard, parentKeys, new ShardId(child.getShard())));
                   return addLayers(shard, changes, child, finished::isDone, newKeys::add);
                 }));
     Supplier<CompletableFuture<Void>> publish =
@@ -117,14 +117,13 @@ final class ShardSplitter {
                         .clearKeys()
                         .setSplitState(SplitState.SPLIT_PENDING)
                         .addAllChildren(Lists.transform(children, OwnershipRecord.Builder::build)))
-                .thenCompose(pending -> shards.finishSplit(shard, pending))
-                .thenRun(() -> {
-                  shard.getLayers().stream()
-                      .filter(layer -> !isMovable(layer, shard.getId()))
-                      .forEach(layer -> deletions.enqueueLayer(layer.getKey()));
-                  keys.deleteDroppedRuns(keyUpdate.resultNow());
-                  counters.increment(Counters.Event.SHARDS_SPLIT);
-                });
+                .thenCompose(pending ->
+                    shards
+                        .finishSplit(shard, pending)
+                        .thenRun(() -> {
+                          files.deleteDropped(shard.getRecord(), pending);
+                          counters.increment(Counters.Event.SHARDS_SPLIT);
+                        }));
     return CorruptObjectException.handleWith(
         awaitLayers(written, finished, newKeys)
             .thenCompose(complete -> complete ? publish.get() : completedFuture(null)),
@@ -215,7 +214,7 @@ final class ShardSplitter {
             finished.completeExceptionally(failure);
           }
           if (!finished.complete(true)) {
-            newKeys.forEach(deletions::enqueueLayer);
+            files.deleteUnpublished(newKeys);
           }
         });
     return finished;

@@ -78,9 +78,12 @@ public final class TransferBuilder {
    *
    * @param laterRecords the changes that follow the record's inline changes, each cell's in version
    *     order
+   * @param mayBeServed whether {@code owner} may already serve from a transfer that it has built
+   *     itself. It ends its incarnation if the stored one has other files, so this node's backlog
+   *     then causes no spill.
    */
   public CompletableFuture<OwnershipRecord.Builder> buildTransfer(
-      OwnershipRecord record, ShardOwner owner, List<LogRecord> laterRecords) {
+      OwnershipRecord record, ShardOwner owner, List<LogRecord> laterRecords, boolean mayBeServed) {
     OwnershipRecord.Builder transfer = OwnershipStore.buildTransfer(record, owner, List.of());
     return scope
         .compute(() ->
@@ -88,19 +91,20 @@ public final class TransferBuilder {
                 Stream.concat(
                     record.getInlineChangesList().stream().map(LogRecords::wrapChange),
                     laterRecords.stream())))
-        .thenCompose(sorted -> addRecords(transfer, sorted))
+        .thenCompose(sorted -> addRecords(transfer, sorted, mayBeServed))
         .thenApply(_ -> transfer);
   }
 
   private CompletableFuture<Void> addRecords(
-      OwnershipRecord.Builder transfer, List<LogRecord> sorted) {
+      OwnershipRecord.Builder transfer, List<LogRecord> sorted, boolean mayBeServed) {
     Supplier<CompletableFuture<Void>> merge =
         () ->
             mergeBatches(
-                transfer,
-                List.of(),
-                Batches.partitionByBytes(sorted, LogRecords::getChangeBytes, batchBytes)
-                    .iterator());
+                    transfer,
+                    List.of(),
+                    Batches.partitionByBytes(sorted, LogRecords::getChangeBytes, batchBytes)
+                        .iterator())
+                .thenCompose(merged -> addRemainder(transfer, merged, mayBeServed));
     long bytes = LogRecords.sumChangeBytes(sorted);
     if (bytes <= maxInlineBytes && sorted.stream().noneMatch(LogRecord::hasReference)) {
       return merge.get();
@@ -109,18 +113,25 @@ public final class TransferBuilder {
     return memory.runBufferedFirst(bytes, merge);
   }
 
-  /** Adds {@code merged} and the remaining {@code batches} to {@code transfer}. */
-  private CompletableFuture<Void> mergeBatches(
+  private CompletableFuture<Void> addRemainder(
+      OwnershipRecord.Builder transfer, List<CellChange> merged, boolean mayBeServed) {
+    // Inline changes stay in the memory of the new owner until its next checkpoint.
+    if (!fitsInline(merged) || (!merged.isEmpty() && !mayBeServed && backlogFull.getAsBoolean())) {
+      return spillChanges(transfer, merged);
+    }
+    transfer.addAllInlineChanges(merged);
+    return completedFuture(null);
+  }
+
+  /**
+   * Merges the remaining {@code batches} into {@code merged}, and returns what it has not spilled.
+   */
+  private CompletableFuture<List<CellChange>> mergeBatches(
       OwnershipRecord.Builder transfer,
       List<CellChange> merged,
       Iterator<List<LogRecord>> batches) {
     if (!batches.hasNext()) {
-      // Inline changes stay in the memory of the new owner until its next checkpoint.
-      if (!fitsInline(merged) || (!merged.isEmpty() && backlogFull.getAsBoolean())) {
-        return spillChanges(transfer, merged);
-      }
-      transfer.addAllInlineChanges(merged);
-      return completedFuture(null);
+      return completedFuture(merged);
     }
     List<LogRecord> batch = batches.next();
     return spillCompleteCells(transfer, merged, LogRecords.getHash(batch.getFirst()))

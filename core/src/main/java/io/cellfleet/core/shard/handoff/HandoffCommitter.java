@@ -24,7 +24,6 @@ import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.storage.bucket.CasResult;
 import io.cellfleet.core.storage.bucket.Priority;
-import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.layer.LogRecords;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardOwner;
@@ -85,8 +84,7 @@ final class HandoffCommitter {
   CompletableFuture<Void> prepareHandoff(Shard shard, Member target) {
     return shard.usesFormat2()
         ? updateRecord(
-            shard,
-            OwnershipStore.buildPreparation(shard.getRecord().value(), target.getIncarnation()))
+            shard, OwnershipStore.buildPreparation(shard.getRecord(), target.getIncarnation()))
         : completedFuture(null);
   }
 
@@ -94,7 +92,7 @@ final class HandoffCommitter {
   CompletableFuture<Void> cancelHandoff(Shard shard, Member target, HandoffOffer offer) {
     cancelReservation(target, offer);
     return isPrepared(shard, target)
-        ? updateRecord(shard, shard.getRecord().value().toBuilder().clearSuccessor())
+        ? updateRecord(shard, shard.getRecord().toBuilder().clearSuccessor())
         : completedFuture(null);
   }
 
@@ -161,8 +159,7 @@ final class HandoffCommitter {
     CompletableFuture<Void> committed = commitLog.awaitCommit(sequence);
     PeerRequest.Builder staging =
         PeerRequest.newBuilder()
-            .setHandoffStaging(
-                addRecord(completion, new Versioned<>(record, shard.getRecord().etag())));
+            .setHandoffStaging(addRecord(completion, record, shard.getConfirmedRecord().etag()));
     PeerRequest.Builder activation =
         PeerRequest.newBuilder().setHandoffActivation(completion.getHandoffId());
     CompletableFuture<PeerResponse> activated =
@@ -196,16 +193,16 @@ final class HandoffCommitter {
             PeerRequest.newBuilder()
                 .setHandoffCompletion(
                     result instanceof CasResult.Applied<OwnershipRecord>
-                        ? addRecord(completion, result.current())
+                        ? addRecord(completion, result.current().value(), result.current().etag())
                         : completion))
         .thenApply(_ -> OwnershipStore.toRoute(result.current().value()));
   }
 
   private HandoffCompletion addRecord(
-      HandoffCompletion completion, Versioned<OwnershipRecord> record) {
+      HandoffCompletion completion, OwnershipRecord record, String etag) {
     return completion.toBuilder()
-        .setRecord(record.value())
-        .setEtag(record.etag())
+        .setRecord(record)
+        .setEtag(etag)
         .setDateSeconds(clock.getDateSecondsForPeers())
         .build();
   }
@@ -221,7 +218,7 @@ final class HandoffCommitter {
   }
 
   private static boolean isPrepared(Shard shard, Member target) {
-    return shard.getRecord().value().getSuccessor().equals(target.getIncarnation());
+    return shard.getRecord().getSuccessor().equals(target.getIncarnation());
   }
 
   private CompletableFuture<Void> updateRecord(Shard shard, OwnershipRecord.Builder record) {
@@ -233,7 +230,7 @@ final class HandoffCommitter {
   /** {@code changes} are all that the shard's layers lack, committed or not. */
   private CompletableFuture<OwnershipRecord.Builder> buildRecord(
       Shard shard, ShardOwner newOwner, List<CellChange> changes) {
-    OwnershipRecord current = shard.getRecord().value();
+    OwnershipRecord current = shard.getRecord();
     CompletableFuture<OwnershipRecord.Builder> transfer =
         transfers.fitsInline(changes)
             ? completedFuture(OwnershipStore.buildTransfer(current, newOwner, changes))
@@ -243,7 +240,8 @@ final class HandoffCommitter {
                 changes.stream()
                     .skip(current.getInlineChangesCount())
                     .map(LogRecords::wrapChange)
-                    .toList());
+                    .toList(),
+                /* mayBeServed= */ false);
     return transfer.thenApply(transferred -> {
       transferred.addMoves(
           Move.newBuilder()

@@ -201,7 +201,8 @@ public final class HandoffReceiver {
     scope.spawn(
         shards
             .activateBeforeRecord(
-                getRecord(staging.completion()),
+                staging.completion().getRecord(),
+                staging.completion().getEtag(),
                 staging.cache(),
                 scope.limitWait(notice, RECORD_TIMEOUT, Optional.empty()))
             .thenRun(() -> recordNotices.remove(handoffId)));
@@ -226,6 +227,9 @@ public final class HandoffReceiver {
     }
   }
 
+  /**
+   * Only the final notice has a record that the bucket has confirmed; a staged one is not stored.
+   */
   private static Versioned<OwnershipRecord> getRecord(HandoffCompletion completion) {
     return new Versioned<>(completion.getRecord(), completion.getEtag());
   }

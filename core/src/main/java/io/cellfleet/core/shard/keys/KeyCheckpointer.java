@@ -22,12 +22,9 @@ import java.util.concurrent.CompletableFuture;
  * Computes the {@link StoredKeys} of a shard's next ownership record.
  *
  * <p>Invariant: the write that drops a change from a shard's log, or merges it, also lists the
- * change's key entry. A run is deleted only after the write that dropped it has succeeded. The
- * node's event loop owns each instance.
+ * change's key entry. The node's event loop owns each instance.
  */
 public final class KeyCheckpointer {
-  /** The keys for one write of a record, and the runs that this write drops. */
-  public record KeyUpdate(StoredKeys keys, List<LayerRun> droppedRuns) {}
 
   private final TaskScope scope;
   private final KeyFileStore store;
@@ -53,7 +50,7 @@ public final class KeyCheckpointer {
     KeyRetention retention = clock.getRetention();
     return compactor.hasResult(shard)
         || shard.getUnindexedKeys().haveInlineEntriesExpired(retention)
-        || shard.getRecord().value().getKeys().getRunsList().stream()
+        || shard.getRecord().getKeys().getRunsList().stream()
             .anyMatch(run ->
                 retention.hasExpired(run)
                     || countEntries(index.getFilters(shard), run) != run.getEntryCount());
@@ -63,9 +60,9 @@ public final class KeyCheckpointer {
    * Writes the key file, if any, for a checkpoint or a split that covers {@code changes}. The
    * caller holds the shard exclusively.
    */
-  public CompletableFuture<KeyUpdate> prepareUpdate(Shard shard, List<CellChange> changes) {
+  public CompletableFuture<StoredKeys> prepareUpdate(Shard shard, List<CellChange> changes) {
     ShardFilters filters = index.getFilters(shard);
-    StoredKeys current = shard.getRecord().value().getKeys();
+    StoredKeys current = shard.getRecord().getKeys();
     List<LayerRun> runs = new ArrayList<>(index.listRuns(shard));
     List<IndexedRun> written = new ArrayList<>();
     for (KeyCompactor.MergeResult result : compactor.takeResults(shard)) {
@@ -75,8 +72,7 @@ public final class KeyCheckpointer {
         compactor.deleteFiles(result.output().run());
       }
     }
-    List<LayerRun> dropped =
-        current.getRunsList().stream().filter(run -> !runs.contains(run)).toList();
+
     runs.replaceAll(run -> run.toBuilder().setEntryCount(countEntries(filters, run)).build());
     StoredKeys retained = current.toBuilder().clearRuns().addAllRuns(runs).build();
     CompletableFuture<ByteString> entries =
@@ -95,25 +91,20 @@ public final class KeyCheckpointer {
         .thenApply(addition -> {
           addition.newRun().ifPresent(written::add);
           filters.stageRuns(written);
-          return new KeyUpdate(addition.keys(), dropped);
+          return addition.keys();
         });
   }
 
-  /** Returns the keys of {@code update} that belong to {@code child} of {@code parent}. */
-  public StoredKeys selectChild(Shard parent, KeyUpdate update, ShardId child) {
+  /** Returns those of {@code parentKeys} that belong to {@code child} of {@code parent}. */
+  public StoredKeys selectChild(Shard parent, StoredKeys parentKeys, ShardId child) {
     ShardFilters filters = index.getFilters(parent);
-    StoredKeys.Builder keys = KeyFileStore.selectChild(update.keys(), parent.getId(), child);
+    StoredKeys.Builder keys = KeyFileStore.selectChild(parentKeys, parent.getId(), child);
     for (LayerRun.Builder run : keys.getRunsBuilderList()) {
       filters
           .findIndex(run.getId())
           .ifPresent(runIndex -> run.setEntryCount(runIndex.selectShard(child).countEntries()));
     }
     return keys.build();
-  }
-
-  /** Must be called only after a record with the keys of {@code update} has been written. */
-  public void deleteDroppedRuns(KeyUpdate update) {
-    update.droppedRuns().forEach(compactor::deleteFiles);
   }
 
   /** Adds {@code entries}, of changes that a handoff or a claim has merged, to its record. */

@@ -5,15 +5,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Lists;
 import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.proto.LayerFile;
 import io.cellfleet.core.proto.LayerRun;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.Shard;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
-import io.cellfleet.core.storage.bucket.DeletionQueue;
 import io.cellfleet.core.storage.keyfile.IndexedRun;
 import io.cellfleet.core.storage.keyfile.KeyFileStore;
 import io.cellfleet.core.storage.keyfile.MergePolicy;
 import io.cellfleet.core.storage.keyfile.RunMerge;
+import io.cellfleet.core.storage.ownership.ShardFiles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -62,7 +63,7 @@ final class KeyCompactor {
   private final OwnedShards shards;
   private final KeyIndex index;
   private final RetentionClock clock;
-  private final DeletionQueue deletions;
+  private final ShardFiles files;
   private final Counters counters;
 
   /** Those that are running, and those whose output awaits a checkpoint. */
@@ -76,14 +77,14 @@ final class KeyCompactor {
       OwnedShards shards,
       KeyIndex index,
       RetentionClock clock,
-      DeletionQueue deletions,
+      ShardFiles files,
       Counters counters) {
     this.scope = scope;
     this.store = store;
     this.shards = shards;
     this.index = index;
     this.clock = clock;
-    this.deletions = deletions;
+    this.files = files;
     this.counters = counters;
   }
 
@@ -107,11 +108,9 @@ final class KeyCompactor {
     return results;
   }
 
-  /** Deletes the files of {@code run} that no other shard can list. */
-  void deleteFiles(LayerRun run) {
-    run.getFilesList().stream()
-        .filter(file -> !file.getShared())
-        .forEach(file -> deletions.enqueueLayer(file.getKey()));
+  /** Deletes the files of a merge's {@code output}, which no write of a record has included. */
+  void deleteFiles(LayerRun output) {
+    files.deleteUnpublished(Lists.transform(output.getFilesList(), LayerFile::getKey));
   }
 
   private void startMerges() {

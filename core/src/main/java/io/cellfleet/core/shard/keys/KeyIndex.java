@@ -179,7 +179,7 @@ public final class KeyIndex {
 
   /** Returns the runs of {@code shard} that have not expired. */
   public List<LayerRun> listRuns(Shard shard) {
-    return selectUnexpired(shard.getRecord().value().getKeys().getRunsList());
+    return selectUnexpired(shard.getRecord().getKeys().getRunsList());
   }
 
   /** Returns the filters of {@code shard}, updated for its current record. */
@@ -196,8 +196,8 @@ public final class KeyIndex {
         owned.put(shard, entry);
       }
     }
-    if (entry.record != shard.getRecord().value()) {
-      entry.record = shard.getRecord().value();
+    if (entry.record != shard.getRecord()) {
+      entry.record = shard.getRecord();
       entry.filters.setRuns(listRuns(shard));
     }
     return entry.filters;
@@ -247,8 +247,7 @@ public final class KeyIndex {
     loadedBytes = 0;
     owned.forEach((shard, entry) -> {
       long bytes =
-          entry.filters.getHeapBytes()
-              + shard.getRecord().value().getKeys().getInlineEntries().size();
+          entry.filters.getHeapBytes() + shard.getRecord().getKeys().getInlineEntries().size();
       ownedBytes += bytes + entry.filters.getUnrequestedBytes();
       loadedBytes += bytes;
     });
@@ -300,7 +299,7 @@ public final class KeyIndex {
     boolean isListed =
         shards.contains(shard)
             && !shard.isFrozen()
-            && shard.getRecord().value().getKeys().getRunsList().stream()
+            && shard.getRecord().getKeys().getRunsList().stream()
                 .flatMap(run -> run.getFilesList().stream())
                 .anyMatch(file -> file.getKey().equals(corruption.getKey()));
     if (isListed) {

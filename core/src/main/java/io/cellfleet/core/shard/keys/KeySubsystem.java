@@ -30,7 +30,8 @@ public final class KeySubsystem {
     long budgetBytes = context.config().getMaxKeyFilterBytes();
     index = new KeyIndex(scope, store, shards, clock, memory, context.counters(), budgetBytes);
     var compactor =
-        new KeyCompactor(scope, store, shards, index, clock, storage.deletions, context.counters());
+        new KeyCompactor(
+            scope, store, shards, index, clock, storage.shardFiles, context.counters());
     checkpointer = new KeyCheckpointer(scope, store, index, compactor, clock);
     var sweeper = new KeyFileSweeper(storage.bucket, shards, horizon, storage.deletions);
     var monitor = new KeyMemoryMonitor(scope, shards, membership, index, clock);

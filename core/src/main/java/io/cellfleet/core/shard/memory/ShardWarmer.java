@@ -52,7 +52,7 @@ final class ShardWarmer {
       this.nextHash = shard.getId().getStartHash();
       // A cell that was written just before the shard arrived will probably be requested again.
       this.missCount =
-          shard.getRecord().value().getInlineChangesList().stream()
+          shard.getRecord().getInlineChangesList().stream()
               .map(CellId::of)
               .filter(cell -> !shard.getCache().isResident(cell))
               .distinct()

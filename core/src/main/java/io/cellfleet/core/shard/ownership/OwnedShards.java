@@ -130,7 +130,7 @@ public final class OwnedShards {
   public List<Route> listAnnouncedRoutes() {
     return Stream.concat(
             shardsByStartHash.values().stream()
-                .map(shard -> OwnershipStore.toRoute(shard.getRecord().value())),
+                .map(shard -> OwnershipStore.toRoute(shard.getRecord())),
             departedRoutes.values().stream())
         .toList();
   }
@@ -147,10 +147,11 @@ public final class OwnedShards {
    */
   public CompletableFuture<Void> activateBeforeMark(
       Versioned<OwnershipRecord> record, CompletableFuture<?> marked) {
-    Shard shard = createShard(record, createEmptyCache(record.value())).orElse(null);
-    if (shard == null) {
+    CellCache cache = createEmptyCache(record.value());
+    if (!tryBeginGeneration(record.value(), cache)) {
       return completedFuture(null);
     }
+    var shard = new Shard(record, cache);
     CompletableFuture<Void> pendingMark = shard.runExclusively(() -> Futures.discardResult(marked));
     pendingMarks.put(shard, pendingMark);
     addShard(shard);
@@ -186,29 +187,32 @@ public final class OwnedShards {
 
   /** Serves a shard. {@code cache} must be at least as recent as the record's layers. */
   public void activateShard(Versioned<OwnershipRecord> record, CellCache cache) {
-    createShard(record, cache).ifPresent(this::addShard);
+    if (tryBeginGeneration(record.value(), cache)) {
+      addShard(new Shard(record, cache));
+    }
   }
 
   /**
    * Serves a shard whose transfer is committed, and keeps it busy until {@code record} is stored.
-   * {@code record} has the ETag of the prepared record. {@code notice} completes with the stored
+   * It replaces the record with {@code preparedEtag}. {@code notice} completes with the stored
    * record if the source reports that, and otherwise with nothing; this node then writes it.
    */
   public CompletableFuture<Void> activateBeforeRecord(
-      Versioned<OwnershipRecord> record,
+      OwnershipRecord record,
+      String preparedEtag,
       CellCache cache,
       CompletableFuture<Optional<Versioned<OwnershipRecord>>> notice) {
-    Shard shard = createShard(record, cache).orElse(null);
-    if (shard == null) {
+    if (!tryBeginGeneration(record, cache)) {
       return completedFuture(null);
     }
+    var shard = new Shard(record, cache);
     CompletableFuture<Void> adoption =
         shard.runExclusively(() ->
             notice
                 .thenCompose(stored ->
                     stored
                         .map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> storeRecord(record)))
+                        .orElseGet(() -> storeRecord(record, preparedEtag)))
                 .thenAccept(shard::adoptCheckpoint));
     addShard(shard);
     return adoption;
@@ -216,11 +220,10 @@ public final class OwnedShards {
 
   /**
    * Serves a shard whose claim this incarnation has prepared, and writes {@code claim} meanwhile.
-   * That has the ETag of the prepared record.
    */
-  public CompletableFuture<Void> activatePreparedClaim(Versioned<OwnershipRecord> claim) {
+  public CompletableFuture<Void> activatePreparedClaim(OwnershipRecord claim, String preparedEtag) {
     return activateBeforeRecord(
-        claim, createEmptyCache(claim.value()), completedFuture(Optional.empty()));
+        claim, preparedEtag, createEmptyCache(claim), completedFuture(Optional.empty()));
   }
 
   /**
@@ -228,11 +231,11 @@ public final class OwnedShards {
    * have moved the changes that this node has replayed into further files.
    */
   private CompletableFuture<Versioned<OwnershipRecord>> storeRecord(
-      Versioned<OwnershipRecord> record) {
+      OwnershipRecord record, String preparedEtag) {
     return endOnCorruption(
-            store.replaceRecord(record, record.value().toBuilder(), Priority.OWNERSHIP))
+            store.startReplacement(preparedEtag, record.toBuilder(), Priority.OWNERSHIP).marked())
         .thenCompose(result ->
-            hasSameRouteAndFiles(result.current().value(), record.value())
+            hasSameRouteAndFiles(result.current().value(), record)
                 ? completedFuture(result.current())
                 : requireApplied(result));
   }
@@ -243,9 +246,11 @@ public final class OwnedShards {
         && first.getKeys().getRunsList().equals(second.getKeys().getRunsList());
   }
 
-  /** Returns nothing if the generation of {@code record} must not be served. */
-  private Optional<Shard> createShard(Versioned<OwnershipRecord> record, CellCache cache) {
-    OwnershipRecord value = record.value();
+  /**
+   * Replays the inline changes of {@code value} into {@code cache}, or returns false if its
+   * generation must not be served.
+   */
+  private boolean tryBeginGeneration(OwnershipRecord value, CellCache cache) {
     checkState(
         value.getOwner().equals(incarnation),
         "Shard %s has owner=%s, expected %s",
@@ -255,14 +260,14 @@ public final class OwnedShards {
     Range<Long> hashes = ShardId.of(value).getHashRange();
     boolean repeated = hasActivated(value);
     if (closed || repeated) {
-      return Optional.empty();
+      return false;
     }
     // A shard can return before this node has learned that its own handoff succeeded.
     for (Shard outgoing : listShards()) {
       if (outgoing.getId().containsHash(hashes.lowerEndpoint())) {
         if (!outgoing.isFrozen()) {
           endIncarnation.accept("a successor has had its shard " + outgoing.getId());
-          return Optional.empty();
+          return false;
         }
         shardsByStartHash.remove(outgoing.getId().getStartHash());
       }
@@ -270,7 +275,7 @@ public final class OwnedShards {
     activatedGenerations.put(hashes, value.getGeneration());
     store.observeEpoch(value.getEpoch());
     value.getInlineChangesList().forEach(cache::replayChange);
-    return Optional.of(new Shard(record, cache));
+    return true;
   }
 
   /**
@@ -295,13 +300,13 @@ public final class OwnedShards {
    */
   public CompletableFuture<CasResult<OwnershipRecord>> writeRecord(
       Shard shard, OwnershipRecord.Builder replacement, Priority priority) {
-    OwnershipRecord expected = shard.getRecord().value();
+    OwnershipRecord expected = shard.getRecord();
     // An owner that has not learned of its fence can have read such a record, with its ETag.
     if (expected.getSuccessorClaims() || !expected.getLostKey().isEmpty()) {
       return abandonShards("another process is taking over shard " + shard.getId());
     }
     long generation = expected.getGeneration();
-    return endOnCorruption(store.replaceRecord(shard.getRecord(), replacement, priority))
+    return endOnCorruption(store.replaceRecord(shard.getConfirmedRecord(), replacement, priority))
         .thenCompose(result ->
             result instanceof CasResult.Conflict<OwnershipRecord>
                     && result.current().value().getGeneration() <= generation
@@ -342,7 +347,7 @@ public final class OwnedShards {
 
   private void addShard(Shard shard) {
     shardsByStartHash.put(shard.getId().getStartHash(), shard);
-    Route route = OwnershipStore.toRoute(shard.getRecord().value());
+    Route route = OwnershipStore.toRoute(shard.getRecord());
     listeners.forEach(listener -> listener.accept(route));
   }
 

@@ -18,10 +18,12 @@ import io.cellfleet.core.storage.state.CellState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard that this incarnation owns.
@@ -29,6 +31,10 @@ import java.util.stream.Stream;
  * <p>Invariant: the record's layers, its inline changes and then {@code loggedChanges} yield the
  * applied state of every cell. The resident cells are only a cache of that, so checkpoints and
  * handoffs do not depend on residency, and eviction does not wait for a checkpoint.
+ *
+ * <p>The successor of a logged handoff or a prepared claim serves from a record that is not stored
+ * yet, and another node may store one with other files. Only {@link #findConfirmedRecord} has an
+ * ETag, so only that can be replaced or can authorize a deletion.
  */
 public final class Shard {
 
@@ -38,7 +44,8 @@ public final class Shard {
   private final ShardId id;
   private final CellCache cache;
   private final LoggedChanges loggedChanges = new LoggedChanges();
-  private Versioned<OwnershipRecord> record;
+  private OwnershipRecord record;
+  private @Nullable Versioned<OwnershipRecord> confirmedRecord;
   private LayerRuns runs;
   private long inlineBytes;
   private UnindexedKeys unindexedKeys;
@@ -51,12 +58,18 @@ public final class Shard {
   private long firstChangeEpoch = Long.MAX_VALUE;
   private CompletableFuture<Void> unfrozen = completedFuture(null);
 
-  Shard(Versioned<OwnershipRecord> record, CellCache cache) {
-    this.id = ShardId.of(record.value());
+  Shard(Versioned<OwnershipRecord> confirmed, CellCache cache) {
+    this(confirmed.value(), cache);
+    confirmedRecord = confirmed;
+  }
+
+  /** Creates a shard whose record is unconfirmed until {@link #adoptCheckpoint}. */
+  Shard(OwnershipRecord record, CellCache cache) {
+    this.id = ShardId.of(record);
     this.record = record;
-    this.runs = new LayerRuns(record.value().getLayersList());
+    this.runs = new LayerRuns(record.getLayersList());
     this.cache = cache;
-    this.unindexedKeys = new UnindexedKeys(record.value(), List.of());
+    this.unindexedKeys = new UnindexedKeys(record, List.of());
     recountInlineBytes();
     recountRuns();
   }
@@ -65,12 +78,25 @@ public final class Shard {
     return id;
   }
 
-  public Versioned<OwnershipRecord> getRecord() {
+  /** Returns the record that this shard serves from, which may be unconfirmed. */
+  public OwnershipRecord getRecord() {
     return record;
   }
 
+  /** Returns {@link #getRecord} with its ETag, once the bucket has confirmed it. */
+  public Optional<Versioned<OwnershipRecord>> findConfirmedRecord() {
+    return Optional.ofNullable(confirmedRecord);
+  }
+
+  /** For the operation of {@link #runExclusively}, which cannot start before the confirmation. */
+  public Versioned<OwnershipRecord> getConfirmedRecord() {
+    return findConfirmedRecord()
+        .orElseThrow(
+            () -> new IllegalStateException("The record of shard " + id + " is unconfirmed"));
+  }
+
   public long getGeneration() {
-    return record.value().getGeneration();
+    return record.getGeneration();
   }
 
   /**
@@ -79,11 +105,11 @@ public final class Shard {
    * LeaseKeeper.isFleetFinalized} is true too.
    */
   public boolean usesFormat2() {
-    return FormatVersion.isFormat2(record.value());
+    return FormatVersion.isFormat2(record);
   }
 
   public List<Layer> getLayers() {
-    return record.value().getLayersList();
+    return record.getLayersList();
   }
 
   public LayerRuns getRuns() {
@@ -127,7 +153,7 @@ public final class Shard {
 
   /** Returns the changes that no layer holds, in order, up to {@code maxSequence}. */
   public List<CellChange> listUncheckpointedChanges(long maxSequence) {
-    List<CellChange> changes = new ArrayList<>(record.value().getInlineChangesList());
+    List<CellChange> changes = new ArrayList<>(record.getInlineChangesList());
     changes.addAll(loggedChanges.getChangesUpTo(maxSequence));
     return changes;
   }
@@ -135,7 +161,7 @@ public final class Shard {
   /** Returns those of the changes that no layer holds that require a purge. */
   public List<CellChange> listUncheckpointedDeletions() {
     return Stream.concat(
-            record.value().getInlineChangesList().stream().filter(CellChanges::requiresPurge),
+            record.getInlineChangesList().stream().filter(CellChanges::requiresPurge),
             loggedChanges.getDeletions().stream())
         .toList();
   }
@@ -145,13 +171,14 @@ public final class Shard {
     cache.trimWakeups(listUncheckpointedChanges(Long.MAX_VALUE));
   }
 
-  /** Adopts the record that a checkpoint has published. */
+  /** Adopts a record that the bucket has confirmed, and drops the changes that it covers. */
   public void adoptCheckpoint(Versioned<OwnershipRecord> checkpointed) {
-    record = checkpointed;
+    confirmedRecord = checkpointed;
+    record = checkpointed.value();
     runs = new LayerRuns(getLayers());
     loggedChanges.removeChangesUpTo(checkpointed.value().getCheckpointSequence());
     // A worker may still search the previous instance, together with the previous key files.
-    unindexedKeys = new UnindexedKeys(record.value(), loggedChanges.getChangesUpTo(Long.MAX_VALUE));
+    unindexedKeys = new UnindexedKeys(record, loggedChanges.getChangesUpTo(Long.MAX_VALUE));
     recountInlineBytes();
     recountRuns();
   }
@@ -264,8 +291,6 @@ public final class Shard {
 
   private void recountInlineBytes() {
     inlineBytes =
-        record.value().getInlineChangesList().stream()
-            .mapToLong(LoggedChanges::estimateHeapBytes)
-            .sum();
+        record.getInlineChangesList().stream().mapToLong(LoggedChanges::estimateHeapBytes).sum();
   }
 }

@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * Reads a shard's record and acts on it: learns the route, serves the shard if the record names
@@ -177,7 +178,7 @@ public final class ShardClaimer {
   }
 
   private CompletableFuture<OwnershipRecord.Builder> buildClaim(
-      OwnershipRecord record, Layer recovered) {
+      OwnershipRecord record, Layer recovered, boolean mayBeServed) {
     // Records are matched by hash range, because the shard may have split since they were logged.
     Range<Long> hashes = ShardId.of(record).getHashRange();
     return limiter.submit(
@@ -192,7 +193,10 @@ public final class ShardClaimer {
                       .map(transfer -> finishTransfer(record, transfer, missing))
                       .orElseGet(() ->
                           transfers.buildTransfer(
-                              record, new ShardOwner.Assigned(selectNewOwner(record)), missing));
+                              record,
+                              new ShardOwner.Assigned(selectNewOwner(record)),
+                              missing,
+                              mayBeServed));
                 }));
   }
 
@@ -237,22 +241,21 @@ public final class ShardClaimer {
    * A record that was read before its owner's last checkpoint lacks changes that the recovered
    * records no longer have. Merging the two then fails, before the write could find the conflict.
    */
-  private CompletableFuture<CasResult<OwnershipRecord>> detectConflict(
+  private CompletableFuture<Void> detectConflict(
       Versioned<OwnershipRecord> record, Throwable failure) {
     return Futures.unwrapFailure(failure) instanceof IllegalStateException
         ? store
             .readRecord(ShardId.of(record.value()), Priority.OWNERSHIP)
             .thenCompose(current ->
-                current.etag().equals(record.etag())
-                    ? failedFuture(failure)
-                    : completedFuture(new CasResult.Conflict<>(current)))
+                current.etag().equals(record.etag()) ? failedFuture(failure) : actOnRecord(current))
         : failedFuture(failure);
   }
 
   /** Loads cells and runs requests while the mark is being written, which saves a round trip. */
   private CompletableFuture<CasResult<OwnershipRecord>> writeClaim(
       Versioned<OwnershipRecord> record, OwnershipRecord.Builder claim) {
-    OwnershipStore.Replacement write = store.startReplacement(record, claim, Priority.OWNERSHIP);
+    OwnershipStore.Replacement write =
+        store.startReplacement(record.etag(), claim, Priority.OWNERSHIP);
     return write
         .written()
         .thenCompose(result -> {
@@ -280,12 +283,11 @@ public final class ShardClaimer {
   }
 
   /** Answers requests while {@code claim} and its mark are being written. */
-  private CompletableFuture<CasResult<OwnershipRecord>> serveEarly(
+  private CompletableFuture<Void> serveEarly(
       Versioned<OwnershipRecord> record, OwnershipRecord claim) {
-    var pending = new Versioned<>(claim, record.etag());
-    CompletableFuture<Void> stored = shards.activatePreparedClaim(pending);
+    CompletableFuture<Void> stored = shards.activatePreparedClaim(claim, record.etag());
     statuses.announceClaim(OwnershipStore.toRoute(claim));
-    return stored.thenApply(_ -> new CasResult.Applied<>(pending));
+    return stored.thenRun(() -> recordClaim(record.value()));
   }
 
   private CompletableFuture<Void> claimShard(Versioned<OwnershipRecord> record, Lease ownerLease) {
@@ -307,14 +309,23 @@ public final class ShardClaimer {
       return completedFuture(null);
     }
     claimCount++;
-    return buildClaim(record.value(), ownerLease.getRecoveredRecords())
-        .thenApply(
-            transfer -> transfer.setFormatVersion(ownLease.getPublishedLease().getFormatVersion()))
-        .thenCompose(transfer ->
-            canServeEarly(record, ownerLease, transfer)
-                ? serveEarly(record, transfer.build())
-                : writeClaim(record, transfer))
-        .exceptionallyCompose(failure -> detectConflict(record, failure))
+    boolean mayBeServed = record.value().getSuccessorClaims() && !preparedRecords.contains(record);
+    return buildClaim(record.value(), ownerLease.getRecoveredRecords(), mayBeServed)
+        .handle((claim, failure) ->
+            failure == null
+                ? submitClaim(record, ownerLease, claim)
+                : detectConflict(record, failure))
+        .thenCompose(Function.identity())
+        .whenComplete((_, _) -> claimCount--);
+  }
+
+  private CompletableFuture<Void> submitClaim(
+      Versioned<OwnershipRecord> record, Lease ownerLease, OwnershipRecord.Builder claim) {
+    claim.setFormatVersion(ownLease.getPublishedLease().getFormatVersion());
+    if (canServeEarly(record, ownerLease, claim)) {
+      return serveEarly(record, claim.build());
+    }
+    return writeClaim(record, claim)
         .thenCompose(result -> {
           OwnershipRecord current = result.current().value();
           if (!current.getOwner().equals(membership.getOwnIncarnation())) {
@@ -323,16 +334,16 @@ public final class ShardClaimer {
               statuses.announceClaim(OwnershipStore.toRoute(current));
             }
           } else if (result instanceof CasResult.Applied<OwnershipRecord>) {
-            moves.recordClaim(
-                ShardId.of(record.value()),
-                membership
-                    .findEndedLease(record.value().getOwner())
-                    .map(Lease::getNodeId)
-                    .orElse(""));
+            recordClaim(record.value());
             return completedFuture(null);
           }
           return actOnRecord(result.current());
-        })
-        .whenComplete((_, _) -> claimCount--);
+        });
+  }
+
+  private void recordClaim(OwnershipRecord claimed) {
+    moves.recordClaim(
+        ShardId.of(claimed),
+        membership.findEndedLease(claimed.getOwner()).map(Lease::getNodeId).orElse(""));
   }
 }

@@ -6,8 +6,6 @@ import com.google.common.hash.Hashing;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.proto.HistoryHead;
-import io.cellfleet.core.proto.Layer;
-import io.cellfleet.core.proto.LayerFile;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.proto.SnapshotFiles;
 import io.cellfleet.core.proto.SnapshotInfo;
@@ -16,6 +14,7 @@ import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.keyfile.KeyFileFormat;
 import io.cellfleet.core.storage.ownership.LayerKeys;
+import io.cellfleet.core.storage.ownership.ShardFiles;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.settings.SettingsPoller;
 import java.nio.charset.StandardCharsets;
@@ -31,7 +30,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,12 +69,7 @@ public final class RetainedFiles {
 
   /** Returns the fingerprints of the files that {@code record} references. */
   public static LongStream streamFingerprints(OwnershipRecord record) {
-    return Stream.concat(
-            record.getLayersList().stream().map(Layer::getKey),
-            record.getKeys().getRunsList().stream()
-                .flatMap(run -> run.getFilesList().stream())
-                .map(LayerFile::getKey))
-        .mapToLong(RetainedFiles::computeFingerprint);
+    return ShardFiles.streamKeys(record).mapToLong(RetainedFiles::computeFingerprint);
   }
 
   /** Passes {@code key} to the deleter, now or later, unless a snapshot references it. */

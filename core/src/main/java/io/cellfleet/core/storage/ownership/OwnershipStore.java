@@ -193,12 +193,12 @@ public final class OwnershipStore {
   /** Completes once the record that the result names has its mark. */
   public CompletableFuture<CasResult<OwnershipRecord>> replaceRecord(
       Versioned<OwnershipRecord> expected, OwnershipRecord.Builder replacement, Priority priority) {
-    return startReplacement(expected, replacement, priority).marked();
+    return startReplacement(expected.etag(), replacement, priority).marked();
   }
 
   /** Like {@link #replaceRecord}, for a caller that can use the result before it has its mark. */
   public Replacement startReplacement(
-      Versioned<OwnershipRecord> expected, OwnershipRecord.Builder replacement, Priority priority) {
+      String expectedEtag, OwnershipRecord.Builder replacement, Priority priority) {
     if (replacement.getSplitState() == SplitState.NEW_LEAF) {
       replacement.setSplitState(SplitState.LEAF);
     }
@@ -208,7 +208,7 @@ public final class OwnershipStore {
     OwnershipRecord record = replacement.setWriteId(scope.getRandom().nextLong()).build();
     String key = getKey(ShardId.of(record));
     CompletableFuture<CasResult<OwnershipRecord>> written =
-        writeRecord(record, expected.etag(), priority)
+        writeRecord(record, expectedEtag, priority)
             .thenCompose(result ->
                 result instanceof CasResult.Conflict<OwnershipRecord>
                     ? marks

@@ -80,6 +80,7 @@ class SynchronizedBucketTest {
             defaults.sharedLogBytesPerSecond(),
             defaults.hotShardRequestRate(),
             /* maxSmallFleetSize= */ 1,
+            defaults.minBacklogBytes(),
             defaults.messageLimits());
     checkFleetsStaySeparate(
         Duration.ofMillis(500), Duration.ZERO, /* nodeCount= */ 3, /* copyNodeCount= */ 3);

@@ -141,6 +141,7 @@ class LayerRaceTest {
             defaults.sharedLogBytesPerSecond(),
             defaults.hotShardRequestRate(),
             defaults.maxSmallFleetSize(),
+            defaults.minBacklogBytes(),
             defaults.messageLimits());
     environment.postponesFinalization = postponesFinalization;
     environment.store.handler =

@@ -142,7 +142,7 @@ class TransferBuilderTest {
             new MemoryBudget(environment.scope, 1L << 30, /* bufferBytes= */ 24 << 20, shards),
             (_, _) -> CompletableFuture.completedFuture(null),
             () -> backlogFull)
-        .buildTransfer(RECORD, new ShardOwner.Assigned("owner"), records);
+        .buildTransfer(RECORD, new ShardOwner.Assigned("owner"), records, /* mayBeServed= */ false);
   }
 
   private LogRecord writeValue(String id, int valueBytes) {

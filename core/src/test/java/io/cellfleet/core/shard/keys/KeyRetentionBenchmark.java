@@ -25,6 +25,7 @@ import io.cellfleet.core.storage.keyfile.KeyEntry;
 import io.cellfleet.core.storage.keyfile.KeyFileStore;
 import io.cellfleet.core.storage.keyfile.SortKey;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
+import io.cellfleet.core.storage.ownership.ShardFiles;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.settings.SettingsPoller;
 import io.cellfleet.core.storage.settings.SettingsStore;
@@ -67,6 +68,7 @@ final class KeyRetentionBenchmark {
   private final SplittableRandom random = new SplittableRandom(1);
   private final Path directory;
   private final OwnedShards shards;
+  private final ShardFiles files;
   private final RetentionClock clock;
   private final KeyIndex index;
   private final KeyCheckpointer checkpointer;
@@ -91,13 +93,14 @@ final class KeyRetentionBenchmark {
     var horizon = new ExpiryHorizon(scope, storeClock, _ -> {});
     var settings = new SettingsPoller(scope, new SettingsStore(scope, bucket));
     var deletions = new DeletionQueue(scope, storeClock, bucket);
+    files = new ShardFiles(deletions);
     var store = new KeyFileStore(scope, bucket, config.tuning().blockBytes());
     shards = new OwnedShards("node", new OwnershipStore(scope, bucket), _ -> {});
     clock = new RetentionClock(settings, horizon, storeClock);
     var memory = new MemoryBudget(scope, memoryLimitBytes, /* heapBytes= */ 0, shards);
     index =
         new KeyIndex(scope, store, shards, clock, memory, counters, config.getMaxKeyFilterBytes());
-    var compactor = new KeyCompactor(scope, store, shards, index, clock, deletions, counters);
+    var compactor = new KeyCompactor(scope, store, shards, index, clock, files, counters);
     checkpointer = new KeyCheckpointer(scope, store, index, compactor, clock);
     // The requests of a lease keep a node's date current.
     scope.repeat(
@@ -177,14 +180,13 @@ final class KeyRetentionBenchmark {
     shard.getUnindexedKeys().addChange(buildChange(entries.subList(0, 1)));
     return checkpointer
         .prepareUpdate(shard, List.of(buildChange(entries)))
-        .thenAccept(update -> {
-          shard.adoptCheckpoint(
-              new Versioned<>(
-                  shard.getRecord().value().toBuilder().setKeys(update.keys()).build(), ""));
-          checkpointer.deleteDroppedRuns(update);
+        .thenAccept(keys -> {
+          var record = new Versioned<>(shard.getRecord().toBuilder().setKeys(keys).build(), "");
+          files.deleteDropped(shard.getRecord(), record);
+          shard.adoptCheckpoint(record);
           checkState(!index.createView(shard).isFull(), "The node would refuse new keys");
           peakFilterBytes = Math.max(peakFilterBytes, index.getFilterBytes());
-          peakRunCount = Math.max(peakRunCount, update.keys().getRunsCount());
+          peakRunCount = Math.max(peakRunCount, keys.getRunsCount());
         });
   }
 
@@ -240,7 +242,7 @@ final class KeyRetentionBenchmark {
         (System.nanoTime() - startNanos) / 1e3 / PROBE_COUNT,
         100.0 * undecidedCount / PROBE_COUNT,
         index.listRuns(shard).size(),
-        shard.getRecord().value().getSerializedSize() / 1_000);
+        shard.getRecord().getSerializedSize() / 1_000);
   }
 
   private void checkSamples() {
