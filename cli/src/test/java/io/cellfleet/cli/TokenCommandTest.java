@@ -68,7 +68,10 @@ final class TokenCommandTest {
             InstantSource.system())) {
       return ((Verification.Valid)
               verifier
-                  .verifyToken(result.stdout().strip(), InetAddress.getLoopbackAddress())
+                  .verifyToken(
+                      result.stdout().strip(),
+                      InetAddress.getLoopbackAddress(),
+                      /* forwardedClient= */ null)
                   .join())
           .claims();
     }

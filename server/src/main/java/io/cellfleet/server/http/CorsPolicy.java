@@ -23,8 +23,13 @@ public final class CorsPolicy {
   private static final Pattern ORIGIN =
       Pattern.compile("https?://([a-z0-9._-]+|\\[[0-9a-f:.]+])(:[0-9]+)?");
 
+  /**
+   * The wildcard covers the headers of tracing libraries. It does not cover {@code Authorization},
+   * or any request with cookies.
+   */
   private static final String ALLOWED_HEADERS =
-      "Authorization, Content-Type, Content-Encoding, Idempotency-Key, If-Match, If-None-Match, Last-Event-ID, traceparent, tracestate, Cell-Deadline, Cell-Decimals, Cell-Fleet, Cell-Nulls, Cell-Retry";
+      "Authorization, Content-Type, Content-Encoding, Idempotency-Key, If-Match, If-None-Match, Last-Event-ID, traceparent, tracestate, Cell-Deadline, Cell-Decimals, Cell-Fleet, Cell-Nulls, Cell-Retry, *";
+
   private static final String EXPOSED_HEADERS =
       "Cell-Version, Cell-Generation, Cell-Owner, Cell-Nulls, Cell-Outcome-Recorded, Date, ETag, Idempotent-Replayed, Retry-After";
 

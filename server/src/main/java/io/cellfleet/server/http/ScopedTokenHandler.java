@@ -9,6 +9,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.NetUtil;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces each request that has a scoped token by a {@link ScopedRequest}.
@@ -31,8 +34,11 @@ import java.util.concurrent.CompletableFuture;
 final class ScopedTokenHandler extends ChannelInboundHandlerAdapter {
   private static final String PARAMETER_PREFIX = "access_token=";
 
-  /** A JSON Web Token starts with the Base64 encoding of an opening brace and a quotation mark. */
-  private static final String JWT_PREFIX = "ey";
+  /**
+   * A JSON Web Token has three parts. Most start with "ey", the Base64 encoding of an opening brace
+   * and a quotation mark, which also identifies a truncated one.
+   */
+  private static final Pattern JWT = Pattern.compile("ey.*|[^.]*+\\.[^.]*+\\.[^.]*+");
 
   /** The objects that represent one message or header field. */
   private static final int OBJECT_BYTES = 256;
@@ -114,7 +120,7 @@ final class ScopedTokenHandler extends ChannelInboundHandlerAdapter {
             : InetAddress.getLoopbackAddress();
     CompletableFuture<ScopedRequest> verified =
         verifier
-            .verifyToken(credential.token(), sender)
+            .verifyToken(credential.token(), sender, findForwardedClient(request))
             .thenApply(verification ->
                 new ScopedRequest(request, credential.uri(), verification, verifier));
     if (verified.isDone()) {
@@ -125,6 +131,13 @@ final class ScopedTokenHandler extends ChannelInboundHandlerAdapter {
     setWaitingBytes(context, waitingBytes + estimateBytes(request));
     context.channel().config().setAutoRead(false);
     var _ = verified.thenAcceptAsync(scoped -> resumeInput(context, scoped), context.executor());
+  }
+
+  /** Returns the address that the last proxy has appended. A client can invent the earlier ones. */
+  private static @Nullable InetAddress findForwardedClient(HttpRequest request) {
+    String addresses = String.join(",", request.headers().getAll("X-Forwarded-For"));
+    return NetUtil.createInetAddressFromIpAddressString(
+        addresses.substring(addresses.lastIndexOf(',') + 1).strip());
   }
 
   private void resumeInput(ChannelHandlerContext context, ScopedRequest request) {
@@ -148,7 +161,7 @@ final class ScopedTokenHandler extends ChannelInboundHandlerAdapter {
   private Optional<Credential> findCredential(HttpRequest request) {
     if (request.headers().contains(HttpHeaderNames.AUTHORIZATION)) {
       return BearerToken.findValue(request)
-          .filter(token -> token.startsWith(JWT_PREFIX) && !apiToken.isPresentIn(request))
+          .filter(token -> JWT.matcher(token).matches() && !apiToken.isPresentIn(request))
           .map(token -> new Credential(token, request.uri()));
     }
     return EventStreamRoute.isRequested(request) ? findParameter(request.uri()) : Optional.empty();

@@ -24,6 +24,9 @@ public record TokenClaims(Principal principal, List<Grant> grants, Instant expir
 
   private static final int MAX_GRANT_COUNT = 32;
 
+  /** Far below the times whose milliseconds overflow a {@code long}. */
+  private static final double MAX_TIME_SECONDS = 1e15;
+
   /** Throws {@link IllegalArgumentException} without a subject, or for too many grants. */
   public TokenClaims {
     grants = List.copyOf(grants);
@@ -40,6 +43,24 @@ public record TokenClaims(Principal principal, List<Grant> grants, Instant expir
         "Expected at most %s grants, got %s",
         MAX_GRANT_COUNT,
         grants.size());
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} for the values that Nimbus misreads: it takes a null
+   * claim for present, and converts a time to milliseconds without a check for overflow.
+   */
+  static void checkRawClaims(Map<String, Object> claims) {
+    for (String name : List.of("sub", "exp", "grants")) {
+      checkArgument(claims.get(name) != null, "Expected a value in the claim '%s'", name);
+    }
+    for (String name : List.of("exp", "nbf")) {
+      checkArgument(
+          !(claims.get(name) instanceof Number seconds)
+              || Math.abs(seconds.doubleValue()) <= MAX_TIME_SECONDS,
+          "Expected seconds since 1970 in the claim '%s', got %s",
+          name,
+          claims.get(name));
+    }
   }
 
   /** {@code claims} has a subject, an expiry time and grants. */

@@ -29,6 +29,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Verifies scoped tokens against a key set that is reloaded when its file changes.
@@ -41,6 +43,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread-safe.
  */
 public final class TokenVerifier implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TokenVerifier.class);
+
   /** How far the signer's clock may be ahead of this node's. */
   private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
 
@@ -87,10 +91,12 @@ public final class TokenVerifier implements AutoCloseable {
     claimsVerifier.setMaxClockSkew(Math.toIntExact(MAX_CLOCK_SKEW.toSeconds()));
     keys =
         new ReloadingFile<>(
-            "jwks",
-            jwksFile,
-            () -> Files.readString(jwksFile),
-            json -> new VerificationKeys(jwksFile, json));
+            "jwks", jwksFile, () -> Files.readString(jwksFile), json -> parseKeys(jwksFile, json));
+    Optional<String> error = keys.getValue().findConfigurationError();
+    if (error.isPresent()) {
+      keys.close();
+      throw new IOException(jwksFile + " " + error.get());
+    }
     int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
     pool =
         Executors.newFixedThreadPool(
@@ -99,10 +105,11 @@ public final class TokenVerifier implements AutoCloseable {
   }
 
   /**
-   * Verifies a token that {@code sender} has presented. The result never fails, and is already
-   * complete for a cached token.
+   * Verifies a token that {@code sender} has presented, as a proxy for {@code forwardedClient} if
+   * that is not null. The result never fails, and is already complete for a cached token.
    */
-  public CompletableFuture<Verification> verifyToken(String token, InetAddress sender) {
+  public CompletableFuture<Verification> verifyToken(
+      String token, InetAddress sender, @Nullable InetAddress forwardedClient) {
     if (token.length() > TokenClaims.MAX_TOKEN_BYTES) {
       return completedFuture(
           new Verification.Invalid(
@@ -115,7 +122,7 @@ public final class TokenVerifier implements AutoCloseable {
     }
     try {
       return CompletableFuture.supplyAsync(
-          () -> verifyAndCache(token), task -> executor.submitTask(sender, task));
+          () -> verifyAndCache(token), task -> executor.submitTask(sender, forwardedClient, task));
     } catch (RejectedExecutionException _) {
       return completedFuture(new Verification.Overloaded());
     }
@@ -140,6 +147,16 @@ public final class TokenVerifier implements AutoCloseable {
   public void close() {
     keys.close();
     pool.shutdown();
+  }
+
+  /** A running node uses even a misconfigured set, because that may revoke a key. */
+  private static VerificationKeys parseKeys(Path jwksFile, String json) throws IOException {
+    var parsedKeys = new VerificationKeys(jwksFile, json);
+    parsedKeys
+        .findConfigurationError()
+        .ifPresent(error ->
+            LOG.atWarn().addKeyValue("event", "jwks_misconfigured").log("{} {}", jwksFile, error));
+    return parsedKeys;
   }
 
   private @Nullable Verification findCachedVerification(String token) {
@@ -181,6 +198,7 @@ public final class TokenVerifier implements AutoCloseable {
           "The token has no ES256 or RS256 signature of a key in the node's key set");
     }
     JWTClaimsSet claimsSet = token.getJWTClaimsSet();
+    TokenClaims.checkRawClaims(token.getPayload().toJSONObject());
     Instant now = clock.instant();
     if (claimsSet.getExpirationTime() != null
         && !now.isBefore(claimsSet.getExpirationTime().toInstant())) {

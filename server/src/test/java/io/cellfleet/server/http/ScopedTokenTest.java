@@ -22,6 +22,7 @@ import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
 import io.cellfleet.core.cell.execution.CellErrors;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.ClusterVersionStatus;
@@ -143,7 +144,10 @@ final class ScopedTokenTest extends EventStreamFixture {
           "iss":"shop"      | "iss":"other"               | iss
           "aud":"cells",    | ''                          | aud
           "sub":"alice"     | "sub":""                    | subject
-          "sub":"alice"     | "sub":null                  | invalid
+          "sub":"alice"     | "sub":null                  | claim 'sub'
+          "exp":1000600     | "exp":null                  | claim 'exp'
+          "exp":1000600     | "exp":2305843009214694552   | claim 'exp'
+          "exp":1000600     | "exp":1000600,"nbf":2305843009213693952 | claim 'nbf'
           "sub":"alice"     | "sub":"\\ud800"             | subject
           "exp":1000600,    | ''                          | exp
           "exp":1000600     | "exp":1003700               | at most 3600 s
@@ -223,6 +227,49 @@ final class ScopedTokenTest extends EventStreamFixture {
 
     assertProblem(fetchWithToken(QUERY, token), 401, "invalid_token");
     assertThat(stream.readEvent()).startsWith("event: problem").contains("invalid_token");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"kty\":\"EC\",\"use\":\"enc\",\"crv\":\"BP-256\",\"x\":\"AQ\",\"y\":\"AQ\"}",
+        "{\"kty\":\"OKP\",\"crv\":\"unknown\",\"x\":\"AQ\"}",
+        "{\"kty\":\"RSA\"}",
+        "{\"kty\":\"oct\",\"k\":\"AQ\"}",
+        "null",
+        "7"
+      })
+  void revokesRemovedKeyWhateverOtherKeysTheSetHas(String unusableKey) throws Exception {
+    String rsaToken = signPayload(JWSAlgorithm.RS256, new RSASSASigner(rsaKey), CLAIMS);
+    assertThat(fetchWithToken(QUERY, token).status()).isEqualTo(200);
+
+    Files.writeString(jwksFile, "{\"keys\":[%s,%s]}".formatted(unusableKey, rsaKey.toPublicJWK()));
+    verifier.reloadKeys();
+
+    assertProblem(fetchWithToken(QUERY, token), 401, "invalid_token");
+    assertThat(fetchWithToken(QUERY, rsaToken).status()).isEqualTo(200);
+
+    Files.writeString(jwksFile, "{\"keys\":[%s]}".formatted(unusableKey));
+    verifier.reloadKeys();
+
+    assertProblem(fetchWithToken(QUERY, rsaToken), 401, "invalid_token");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{\n  \"alg\": \"ES256\"\n}", " {\"alg\":\"ES256\"}"})
+  void acceptsWhitespaceInJoseHeader(String header) throws Exception {
+    var jws = new JWSObject(JWSHeader.parse(Base64URL.encode(header)), new Payload(CLAIMS));
+    jws.sign(new ECDSASigner(ecKey));
+
+    assertThat(jws.serialize()).doesNotStartWith("ey");
+    assertThat(fetchWithToken(QUERY, jws.serialize()).status()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"192.0.2.1, 2001:db8::1", "unknown", ",", "[", "fe80::1%x", "[::1]:80"})
+  void acceptsAnyForwardedAddress(String addresses) throws IOException {
+    assertThat(fetchWithToken(QUERY, token, "X-Forwarded-For: " + addresses).status())
+        .isEqualTo(200);
   }
 
   @Test
@@ -361,7 +408,7 @@ final class ScopedTokenTest extends EventStreamFixture {
     Response allowed = fetchResponse(preflight, "", "Origin: " + ORIGIN, requestMethod);
     assertThat(allowed.status()).isEqualTo(204);
     assertThat(allowed.headers().get("Access-Control-Allow-Headers"))
-        .contains("Authorization", "Idempotency-Key", "Cell-Deadline");
+        .contains("Authorization", "Idempotency-Key", "Cell-Deadline", "*");
     assertThat(
             List.of(
                 allowed,

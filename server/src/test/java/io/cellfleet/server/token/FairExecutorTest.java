@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,7 +35,43 @@ final class FairExecutorTest {
     assertThat(delegatedTasks).hasSize(6);
   }
 
+  @Test
+  void runsTaskOfOtherForwardedClientNextWhileOneExceedsItsShare() {
+    for (int index = 0; index < 3; index++) {
+      submitForwardedTask("198.51.100.1");
+    }
+    assertThatThrownBy(() -> submitForwardedTask("198.51.100.1"))
+        .isInstanceOf(RejectedExecutionException.class);
+
+    submitForwardedTask("198.51.100.2");
+    delegatedTasks.forEach(Runnable::run);
+
+    assertThat(completedAddresses).hasSize(4).element(1).isEqualTo("198.51.100.2");
+  }
+
+  @Test
+  void givesNoFurtherShareToAddressThatInventsClients() {
+    for (int index = 0; index < 4; index++) {
+      submitForwardedTask("198.51.100." + index);
+    }
+    assertThatThrownBy(() -> submitForwardedTask("198.51.100.9"))
+        .isInstanceOf(RejectedExecutionException.class);
+
+    submitTask("192.0.2.2");
+    delegatedTasks.forEach(Runnable::run);
+
+    assertThat(completedAddresses).hasSize(5).element(1).isEqualTo("192.0.2.2");
+  }
+
+  private void submitForwardedTask(String client) {
+    executor.submitTask(
+        InetAddress.ofLiteral("192.0.2.1"),
+        InetAddress.ofLiteral(client),
+        () -> completedAddresses.add(client));
+  }
+
   private void submitTask(String address) {
-    executor.submitTask(InetAddress.ofLiteral(address), () -> completedAddresses.add(address));
+    executor.submitTask(
+        InetAddress.ofLiteral(address), null, () -> completedAddresses.add(address));
   }
 }
