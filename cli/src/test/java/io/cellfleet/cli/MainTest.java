@@ -12,6 +12,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,6 +42,30 @@ class MainTest {
 
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(result.stderr()).contains("'statsu'", "cellfleet status");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          dev,--nodes=1,--app-confg,key=SECRET           | Unknown option: '--app-confg'
+          dev,--nodes=1,--app-confg=key=SECRET           | Unknown option: '--app-confg=...'
+          dev,--nodes=1,--app-config key=SECRET          | Unknown option: '--app-config ...'
+          dev,--nodes=1,--app-config,key=,SECRET         | Argument 5 is unexpected
+          dev,--nodes=1,--zone,--app-config=k=SECRET     | --zone
+          dev,--port,--app-confg=key=SECRET              | --port
+          status,--admin-tokn,-SECRET                    | Unknown option: '--admin-tokn'
+          status,--admin-tokenSECRET                     | Argument 2 is unexpected
+          status,--admin-token=SECRET,--admin-token=SECRET | --admin-token
+          --admin-token,SECRET,status                    | Unknown option: '--admin-token'
+          statsu,--admin-token,SECRET                    | Unknown command: 'statsu'
+          """)
+  void usageErrorOmitsValueOfOtherOption(String arguments, String expectedText) {
+    CommandResult result = runCommand(arguments.split(",", -1));
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.stderr()).contains(expectedText).doesNotContain("SECRET");
   }
 
   @Test
