@@ -31,12 +31,12 @@ final class EventEncoder {
    */
   static FullHttpResponse createRefusal(Problem problem) {
     // The load balancer has not noticed the stop yet, but may choose another node next time.
-    int retryMillis =
-        problem.equals(ConnectionProblems.NODE_STOPPING)
-            ? ThreadLocalRandom.current().nextInt(20, 100)
-            : chooseBackoffMillis();
     return Responses.create(
-        HttpResponseStatus.OK, CONTENT_TYPE, encodeProblem(problem, retryMillis));
+        HttpResponseStatus.OK,
+        CONTENT_TYPE,
+        problem.equals(ConnectionProblems.NODE_STOPPING)
+            ? encodeStop(ThreadLocalRandom.current().nextInt(20, 100))
+            : encodeProblem(problem, chooseBackoffMillis()));
   }
 
   /**
@@ -44,8 +44,31 @@ final class EventEncoder {
    * so their clients reconnect at once.
    */
   static ByteBuf encodeEnd(Problem problem) {
-    return encodeProblem(
-        problem, problem.equals(ConnectionProblems.NODE_STOPPING) ? 1 : chooseBackoffMillis());
+    return problem.equals(ConnectionProblems.NODE_STOPPING)
+        ? encodeStop(/* retryMillis= */ 1)
+        : encodeProblem(problem, chooseBackoffMillis());
+  }
+
+  /**
+   * Returns the field that follows the first result. An {@code EventSource} keeps its reconnection
+   * time across connections, so it would otherwise keep the short one of an earlier stop.
+   */
+  static ByteBuf encodeDefaultRetry() {
+    return encodeRetry(chooseBackoffMillis());
+  }
+
+  /**
+   * A client library uses {@code retryMillis} once, and then backs off. An {@code EventSource}
+   * repeats the last value for as long as no node answers, so a longer one follows the event.
+   */
+  private static ByteBuf encodeStop(int retryMillis) {
+    return Unpooled.wrappedBuffer(
+        encodeProblem(ConnectionProblems.NODE_STOPPING, retryMillis),
+        encodeRetry(ThreadLocalRandom.current().nextInt(200, 400)));
+  }
+
+  private static ByteBuf encodeRetry(int retryMillis) {
+    return encodeText("retry: " + retryMillis + "\n\n");
   }
 
   /** Returns a random delay, so that the clients of a failed cell do not reconnect together. */

@@ -9,6 +9,7 @@ import io.cellfleet.server.eventloop.AdmissionQueue;
 import io.cellfleet.server.eventloop.LinuxSockets;
 import io.cellfleet.server.eventloop.OverloadShedder;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -148,12 +149,14 @@ final class EventStream {
     endIfUnauthorized();
     SharedEvent event = waitingEvent;
     if (event != null && !isWriting) {
+      ByteBuf output = event.createView();
       if (!hasSentHead) {
         hasSentHead = true;
         channel.write(encodeResponse(EventEncoder.createHead()));
+        output = Unpooled.wrappedBuffer(output, EventEncoder.encodeDefaultRetry());
       }
       waitingEvent = null;
-      writeEvent(event.createView(), event::release);
+      writeEvent(output, event::release);
     }
   }
 

@@ -46,6 +46,7 @@ final class EventStreamTest extends EventStreamFixture {
         .containsEntry("Connection", "close")
         .doesNotContainKey("Content-Length");
     assertThat(client.readEvent()).isEqualTo("id: 17\ndata: {\"available\":5}");
+    assertThat(client.readEventBlock()).matches("retry: \\d{3,}");
 
     sendResult(
         CellReply.newBuilder()
@@ -173,6 +174,7 @@ final class EventStreamTest extends EventStreamFixture {
     assertThat(client.readEvent())
         .startsWith("event: problem\nretry: 1\n")
         .contains("node_stopping");
+    assertThat(client.readEventBlock()).matches("retry: \\d{3,}");
     assertThat(client.isClosedByServer()).isTrue();
     assertRefusal(fetchResponse(QUERY, "", ACCEPT_EVENTS), "node_stopping");
   }
@@ -202,6 +204,10 @@ final class EventStreamTest extends EventStreamFixture {
     assertThat(response.status()).isEqualTo(200);
     assertThat(response.headers()).containsEntry("Content-Type", "text/event-stream");
     assertThat(response.body())
-        .matches("event: problem\nretry: \\d+\ndata: .*\"" + code + "\".*\"retryable\":true}\n\n");
+        .matches(
+            "event: problem\nretry: \\d+\ndata: .*\""
+                + code
+                + "\".*\"retryable\":true}\n\n"
+                + (code.equals("node_stopping") ? "retry: \\d{3,}\n\n" : ""));
   }
 }

@@ -81,6 +81,7 @@ final class HttpsTest extends HttpServerFixture {
       assertThat(client.readEvent()).isEqualTo("id: 0\ndata: {}");
       stopServer().get();
       assertThat(client.readEvent()).contains("node_stopping");
+      assertThat(client.readEventBlock()).startsWith("retry: ");
       assertThat(client.isClosedByServer()).isTrue();
     }
   }

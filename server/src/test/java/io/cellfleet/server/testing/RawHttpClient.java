@@ -90,8 +90,14 @@ public final class RawHttpClient implements AutoCloseable {
     return new Response(status, headers, new String(input.readNBytes(length), UTF_8));
   }
 
-  /** Returns the lines of the next server-sent event. */
+  /** Returns the lines of the next server-sent event. A lone {@code retry} field is no event. */
   public String readEvent() throws IOException {
+    String block = readEventBlock();
+    return block.matches("retry: \\d+") ? readEvent() : block;
+  }
+
+  /** Returns the lines up to the next empty one. */
+  public String readEventBlock() throws IOException {
     var lines = new StringJoiner("\n");
     for (String line = readLine(); !line.isEmpty(); line = readLine()) {
       lines.add(line);
