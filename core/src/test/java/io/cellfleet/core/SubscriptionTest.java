@@ -42,6 +42,7 @@ final class SubscriptionTest {
   private static final class Recorder implements Subscriber {
     final List<String> events = new ArrayList<>();
     Subscription subscription = Subscription.ENDED;
+    ErrorKind failureKind = ErrorKind.UNRECOGNIZED;
 
     @Override
     public void acceptResult(CellReply result) {
@@ -51,6 +52,7 @@ final class SubscriptionTest {
     @Override
     public void acceptFailure(CellError error) {
       events.add("!" + error.getCode());
+      failureKind = error.getKind();
     }
   }
 
@@ -258,6 +260,36 @@ final class SubscriptionTest {
   }
 
   @Test
+  void endsSubscriptionWhenNewOwnerHasAnotherResultWithoutWrite() {
+    Recorder recorder = subscribe(entry);
+
+    resultPrefix = "new ";
+    owner.stop();
+    fleet.runSeconds(10);
+
+    assertThat(recorder.events).containsExactly("a", "!result_changed");
+    assertThat(recorder.failureKind).isEqualTo(ErrorKind.UNAVAILABLE);
+    assertThat(entry.node.getReport().gauges()).containsEntry("subscribed_queries", 0L);
+    assertThat(subscribe(entry).events).containsExactly("new a");
+  }
+
+  @Test
+  void treatsQuarantineAsRetryable() {
+    Recorder recorder = subscribe(entry);
+
+    for (String text : List.of("quarantine", "b", "quarantine")) {
+      writeText(text);
+      fleet.runSeconds(2);
+    }
+    Recorder newcomer = subscribe(entry);
+    fleet.runSeconds(10);
+
+    assertThat(recorder.events).containsExactly("a", "b", "!cell_quarantined");
+    assertThat(List.of(recorder.failureKind, newcomer.failureKind))
+        .containsOnly(ErrorKind.UNAVAILABLE);
+  }
+
+  @Test
   void forgetsRegistrationsAfterCancellationAndAfterCrashOfEntryNode() {
     Recorder cancelled = subscribe(entry);
     subscribe(other);
@@ -283,6 +315,7 @@ final class SubscriptionTest {
     return switch (text.toStringUtf8()) {
       case "reject" -> new ExecutionResult.Rejected(text);
       case "throw" -> buildFailure(ErrorKind.CELL_FAILED, "cell_exception");
+      case "quarantine" -> buildFailure(ErrorKind.CELL_FAILED, CellErrors.QUARANTINED_CODE);
       case "overload" -> buildFailure(ErrorKind.OVERLOADED, "overloaded");
       default ->
           new ExecutionResult.Returned(

@@ -1,6 +1,7 @@
 package io.cellfleet.core.cell.subscription;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.cell.execution.CellErrors;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.ErrorKind;
 import java.util.Optional;
@@ -27,6 +28,13 @@ public final class SubscriptionErrors {
           "owner_unavailable",
           "No owner of the cell has confirmed the latest result in time");
 
+  /** An event needs a higher version than the one before it, so only a new stream can have it. */
+  static final CellError RESULT_CHANGED =
+      buildError(
+          ErrorKind.UNAVAILABLE,
+          "result_changed",
+          "The cell's new owner has another result for the same version, as after a deploy");
+
   private SubscriptionErrors() {}
 
   /** Returns the error for a {@code result} that exceeds the size of an event. */
@@ -39,6 +47,13 @@ public final class SubscriptionErrors {
                 "result_too_large",
                 "The query's result has %d bytes, expected at most %d in a subscription"
                     .formatted(result.size(), MAX_RESULT_BYTES)));
+  }
+
+  /** Returns the error that subscribers get for a read's. A quarantine ends by itself. */
+  static CellError convertReadError(CellError error) {
+    return error.getCode().equals(CellErrors.QUARANTINED_CODE)
+        ? error.toBuilder().setKind(ErrorKind.UNAVAILABLE).build()
+        : error;
   }
 
   static boolean isRetryable(CellError error) {

@@ -45,6 +45,7 @@ final class SubscriptionGroup {
   private final Set<Subscriber> awaitingCurrentRead = new LinkedHashSet<>();
   private final Set<Subscriber> awaitingNextRead = new LinkedHashSet<>();
   private @Nullable CellReply latestResult;
+  private long maxGeneration;
 
   /** Whether two application versions have given subscribers different results of one version. */
   private boolean hasDivergentResults;
@@ -105,19 +106,29 @@ final class SubscriptionGroup {
     return waitedNanos;
   }
 
-  /** Passes {@code result} to the active subscribers, unless it is outdated or unchanged. */
+  /**
+   * Passes {@code result} to the active subscribers, unless it is outdated or unchanged. If a new
+   * owner has changed the result of their version, they must subscribe again.
+   */
   void publishResult(CellReply result) {
     CellReply previous = latestResult;
     if (previous != null && result.getVersion() < previous.getVersion()) {
       return;
     }
     latestResult = result;
+    long previousGeneration = maxGeneration;
+    maxGeneration = Math.max(maxGeneration, result.getGeneration());
     boolean isChanged =
         previous == null
             || result.getRejected() != previous.getRejected()
             || !result.getBody().equals(previous.getBody());
     if (previous != null && result.getVersion() == previous.getVersion()) {
       hasDivergentResults |= isChanged;
+      // Once per generation, or the reconnections to a nondeterministic query would never end.
+      if (hasDivergentResults && result.getGeneration() > previousGeneration) {
+        hasDivergentResults = false;
+        failSubscribers(active, SubscriptionErrors.RESULT_CHANGED);
+      }
     } else if (isChanged || hasDivergentResults) {
       hasDivergentResults = false;
       active.forEach(subscriber -> subscriber.acceptResult(result));

@@ -152,15 +152,21 @@ public final class SubscriptionGroups {
         group.confirmedNanos = Math.max(group.confirmedNanos, startNanos);
         registerGroup(group, response.getReply().getGeneration());
       }
-    } else if (SubscriptionErrors.isRetryable(response.getError())) {
-      group.failReaders(response.getError());
-      group.readError = response.getError();
+    } else {
+      handleReadError(group, SubscriptionErrors.convertReadError(response.getError()));
+    }
+    readIfNeeded(group);
+  }
+
+  private void handleReadError(SubscriptionGroup group, CellError error) {
+    if (SubscriptionErrors.isRetryable(error)) {
+      group.failReaders(error);
+      group.readError = error;
       group.nextReadNanos = scope.readNanos() + scope.addJitter(READ_RETRY_DELAY).toNanos();
       closeIfEmpty(group);
     } else {
-      failGroup(group, response.getError());
+      failGroup(group, error);
     }
-    readIfNeeded(group);
   }
 
   /** Returns false if {@code result} has ended the group instead. */
@@ -172,6 +178,7 @@ public final class SubscriptionGroups {
       failGroup(group, SubscriptionErrors.OUT_OF_MEMORY);
     } else {
       group.publishResult(result);
+      closeIfEmpty(group);
     }
     return !group.isClosed();
   }
