@@ -1,5 +1,6 @@
-import { FleetUnavailableError, OutcomeUnknownError, ResultUnavailableError } from "./errors.js";
+import { FleetUnavailableError, InvalidRequestError, OutcomeUnknownError, ResultUnavailableError } from "./errors.js";
 import type { FleetStatusCache } from "./fleet-status.js";
+import type { KeySubjects } from "./key-subjects.js";
 import type { RetryBudget } from "./retry-budget.js";
 import { Stopwatch } from "./stopwatch.js";
 import { AttemptFailure, classifyResponse, type HttpRequest, type HttpResponse, type Transport } from "./transport.js";
@@ -16,6 +17,7 @@ export interface CallContext {
   readonly transport: Transport;
   readonly statusCache: FleetStatusCache;
   readonly retryBudget: RetryBudget;
+  readonly keySubjects: KeySubjects;
   readonly retryTimeoutMs: number;
 }
 
@@ -33,7 +35,8 @@ export interface CellRequest extends HttpRequest {
  *
  * Invariant: no attempt runs after the idempotency record of another has expired, which takes at least 170 s. A command
  * with a new key runs within 90 + 15 s of its call. A repeat may start 120 s after the first call, and runs within
- * another 30 + 15 s. `Cell-Deadline` enforces that, and never increases once an attempt may have run.
+ * another 30 + 15 s. `Cell-Deadline` enforces that, and never increases once an attempt may have run. Nor does
+ * the token's subject change then, because another subject would not find that attempt's record.
  */
 export class Call {
   readonly #stopwatch = new Stopwatch();
@@ -42,6 +45,8 @@ export class Call {
   #deadlineDateSeconds?: number;
   #isDeadlineFixed: boolean;
   #followsOverloadRefusal = false;
+  /** The subject of the attempts that may have run. */
+  #subject?: string;
 
   constructor(
     private readonly context: CallContext,
@@ -82,13 +87,17 @@ export class Call {
 
   async #sendAttempt(): Promise<HttpResponse | AttemptFailure> {
     const { target, body, idempotencyKey, signal } = this.request;
-    const failure = await this.#prepareAttempt();
+    const token = (await this.#prepareAttempt()) ?? (await this.context.transport.obtainToken(target, signal));
     if (signal?.aborted) {
       const error = new FleetUnavailableError(`${target} was aborted`, 0, "", { cause: signal.reason });
       return new AttemptFailure(error).markUnsent();
     }
-    if (failure) {
-      return failure;
+    if (token instanceof AttemptFailure) {
+      return token;
+    }
+    const refusal = this.#findSubjectChange(token.subject);
+    if (refusal) {
+      return refusal;
     }
     const headers = { ...this.request.headers };
     if (idempotencyKey !== undefined) {
@@ -98,11 +107,43 @@ export class Call {
     if (this.#followsOverloadRefusal) {
       headers["Cell-Retry"] = "true";
     }
-    const response = await this.context.transport.sendRequest({ target, headers, body }, signal);
+    const response = await this.context.transport.sendRequest({ target, headers, body }, token, signal);
     // A proxy's own page can have status 200 too.
-    return response instanceof AttemptFailure || (response.status === 200 && response.headers.has("Cell-Version"))
-      ? response
-      : classifyResponse(target, response);
+    const outcome =
+      response instanceof AttemptFailure || (response.status === 200 && response.headers.has("Cell-Version"))
+        ? response
+        : classifyResponse(target, response);
+    this.#recordSubject(token.subject, outcome);
+    return outcome;
+  }
+
+  /** Refuses an attempt of a command that this or an earlier call may have applied under another subject. */
+  #findSubjectChange(subject: string): AttemptFailure | undefined {
+    const { target, idempotencyKey } = this.request;
+    if (idempotencyKey === undefined) {
+      return undefined;
+    }
+    const earlierSubject = this.#subject ?? this.context.keySubjects.findSubject(idempotencyKey) ?? subject;
+    if (subject === earlierSubject) {
+      return undefined;
+    }
+    const message = `${target} was not repeated, because the token's subject has changed from "${earlierSubject}" to "${subject}"`;
+    const failure = new AttemptFailure(new InvalidRequestError(message, 0, "subject_changed")).markUnsent();
+    failure.isRetryable = false;
+    return failure;
+  }
+
+  #recordSubject(subject: string, outcome: HttpResponse | AttemptFailure): void {
+    const { idempotencyKey } = this.request;
+    if (idempotencyKey === undefined) {
+      return;
+    }
+    if (!(outcome instanceof AttemptFailure) || outcome.isRecorded || outcome.hasExpiredResult) {
+      this.context.keySubjects.recordResolution(idempotencyKey);
+    } else if (outcome.mayBeApplied) {
+      this.#subject = subject;
+      this.context.keySubjects.recordUnknownOutcome(idempotencyKey, subject);
+    }
   }
 
   /** Computes the deadline and checks that preconditions are safe, or returns why no attempt can be sent. */

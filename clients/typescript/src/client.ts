@@ -2,6 +2,7 @@ import { type CallContext, MAX_RETRY_TIMEOUT_MS } from "./call.js";
 import { Cell } from "./cell.js";
 import { encodeSegment } from "./encoding.js";
 import { FleetStatusCache } from "./fleet-status.js";
+import { KeySubjects } from "./key-subjects.js";
 import type { CellType, Methods } from "./openapi.js";
 import { RetryBudget } from "./retry-budget.js";
 import { type TokenProvider, TokenSource } from "./token-source.js";
@@ -38,7 +39,13 @@ export class FleetClient<Paths = unknown> {
       options.fetch ?? fetch,
     );
     const statusCache = new FleetStatusCache(transport);
-    this.#context = { transport, statusCache, retryBudget: new RetryBudget(), retryTimeoutMs };
+    this.#context = {
+      transport,
+      statusCache,
+      retryBudget: new RetryBudget(),
+      keySubjects: new KeySubjects(),
+      retryTimeoutMs,
+    };
   }
 
   getCell<Type extends CellType<Paths>>(

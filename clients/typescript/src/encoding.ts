@@ -16,14 +16,18 @@ export function encodeJson(value: unknown): string {
   return formatScalar(data);
 }
 
-/** Returns the query string with its `?`, or "". An array repeats its parameter. */
+/** Returns the query string with its `?`, or "". An array repeats its parameter, and an empty one is `name[]`. */
 export function encodeQuery(argument: object): string {
   const parameters = listMembers(argument).flatMap(([name, member]) =>
-    (member === null ? [] : [member].flat()).map(
-      (value) => `${encodeComponent(name)}=${encodeComponent(formatScalar(callToJson(value)))}`,
-    ),
+    member === null ? [] : encodeParameters(name, Array.isArray(member) ? member : [member]),
   );
   return parameters.length === 0 ? "" : `?${parameters.join("&")}`;
+}
+
+function encodeParameters(name: string, values: unknown[]): string[] {
+  return values.length === 0
+    ? [encodeComponent(`${name}[]`)]
+    : Array.from(values, (value) => `${encodeComponent(name)}=${encodeComponent(formatScalar(callToJson(value)))}`);
 }
 
 export function encodeSegment(name: string, text: string): string {
@@ -65,11 +69,15 @@ function encodeComponent(text: string): string {
 
 /** Converts a `Date`, or the decimal of a library such as decimal.js, to its string. */
 function callToJson(value: unknown): unknown {
+  // An application may have added toJSON to the prototype of a bigint or another built-in type.
+  if (typeof value !== "object" || Array.isArray(value)) {
+    return value;
+  }
   if (value instanceof Date) {
     // Unlike toJSON, which returns null, this throws for an invalid date.
     return value.toISOString();
   }
-  const convertible = value as { toJSON?: () => unknown } | null | undefined;
+  const convertible = value as { toJSON?: () => unknown } | null;
   return typeof convertible?.toJSON === "function" ? convertible.toJSON() : value;
 }
 
@@ -85,6 +93,9 @@ function listMembers(value: object): [string, unknown][] {
 }
 
 function formatScalar(value: unknown): string {
+  if (Object.is(value, -0)) {
+    return "-0";
+  }
   if (typeof value === "number" && Number.isFinite(value)) {
     // Such a number may have been rounded. With an exponent, a node accepts it as a double and refuses it as a long.
     return Math.abs(value) > Number.MAX_SAFE_INTEGER ? value.toExponential() : String(value);

@@ -39,7 +39,11 @@ export class FleetStatusCache {
   }
 
   async #fetchStatus(): Promise<FleetStatus | AttemptFailure> {
-    const response = await this.transport.sendRequest({ target: TARGET, headers: {} });
+    const token = await this.transport.obtainToken(TARGET);
+    const response =
+      token instanceof AttemptFailure
+        ? token
+        : await this.transport.sendRequest({ target: TARGET, headers: {} }, token);
     if (response instanceof AttemptFailure) {
       return response.markUnsent();
     }

@@ -6,6 +6,9 @@ export class RequestTimer {
 
   constructor(private readonly signal?: AbortSignal) {
     signal?.addEventListener("abort", this.#abortRequest);
+    if (signal?.aborted) {
+      this.#abortRequest();
+    }
   }
 
   /** Rejects if `operation` takes longer than `timeoutMs`, even if it ignores the controller. */
@@ -15,6 +18,9 @@ export class RequestTimer {
     // eslint-disable-next-line @typescript-eslint/prefer-promise-reject-errors -- The caller chooses the reason.
     const aborted = new Promise<never>((_, reject) => (rejectWait = () => reject(signal.reason)));
     signal.addEventListener("abort", rejectWait);
+    if (signal.aborted) {
+      rejectWait();
+    }
     this.#timer = setTimeout(() => this.controller.abort(new Error(`no response within ${timeoutMs} ms`)), timeoutMs);
     try {
       return await Promise.race([operation, aborted]);

@@ -1,11 +1,14 @@
-import { createParser, type EventSourceMessage } from "eventsource-parser";
+import type { EventSourceMessage } from "eventsource-parser";
 import type { CallContext } from "./call.js";
-import { type CellRejectedError, FleetUnavailableError, ResultUnavailableError } from "./errors.js";
+import { type CellRejectedError, ResultUnavailableError } from "./errors.js";
+import { classifyEvent, EventReader } from "./event-reader.js";
 import { Stopwatch } from "./stopwatch.js";
-import { AttemptFailure, classifyResponse, type HttpRequest, parseObject } from "./transport.js";
+import { AttemptFailure, type HttpRequest } from "./transport.js";
 
 const INITIAL_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 5_000;
+/** A consumer that takes this long may have blocked the event loop, and with it the reader. */
+const SLOW_CONSUMER_MS = 10;
 
 /** The query's result or rejection at `version`, the number of writes to the cell. */
 export type SubscriptionEvent<Value> =
@@ -18,6 +21,8 @@ export class Subscription<Value> {
   #outage? = new Stopwatch();
   #backoffMs = INITIAL_BACKOFF_MS;
   #previousMessage?: EventSourceMessage;
+  /** Aborted when the subscription ends, for any reason. */
+  readonly #controller = new AbortController();
 
   constructor(
     private readonly context: CallContext,
@@ -27,48 +32,67 @@ export class Subscription<Value> {
   ) {}
 
   /** Ends when `signal` is aborted, and throws a `CellError` after a permanent error or the retry timeout. */
-  async *streamEvents(): AsyncGenerator<SubscriptionEvent<Value>, void> {
-    while (!this.signal?.aborted) {
-      const failure = yield* this.#streamConnection();
-      this.#outage ??= new Stopwatch();
-      const delayMs = failure.retryAfterMs || this.#backoffMs * (0.5 + Math.random() / 2);
-      this.#backoffMs = Math.min(this.#backoffMs * 2, MAX_BACKOFF_MS);
-      if (this.signal?.aborted) {
-        return;
+  streamEvents(): AsyncGenerator<SubscriptionEvent<Value>, void> {
+    const events = this.#streamUntilAborted();
+    // A generator queues these calls behind a pending next(), which an idle stream never completes.
+    const finishGenerator = events.return.bind(events);
+    const failGenerator = events.throw.bind(events);
+    events.return = (value) => {
+      this.#controller.abort();
+      return finishGenerator(value);
+    };
+    events.throw = (error) => {
+      this.#controller.abort();
+      return failGenerator(error);
+    };
+    return events;
+  }
+
+  async *#streamUntilAborted(): AsyncGenerator<SubscriptionEvent<Value>, void> {
+    const abortSubscription = () => this.#controller.abort();
+    this.signal?.addEventListener("abort", abortSubscription);
+    try {
+      while (!this.signal?.aborted && !this.#controller.signal.aborted) {
+        await this.#waitForReconnection(yield* this.#streamConnection());
       }
-      if (!failure.isRetryable || this.#outage.measureElapsedMs() + delayMs >= this.context.retryTimeoutMs) {
-        throw failure.error;
-      }
-      await sleep(delayMs, this.signal);
+    } finally {
+      this.signal?.removeEventListener("abort", abortSubscription);
+      abortSubscription();
     }
   }
 
-  /** Returns why the connection has ended. */
-  async *#streamConnection(): AsyncGenerator<SubscriptionEvent<Value>, AttemptFailure> {
-    const { target } = this.request;
-    const messages: EventSourceMessage[] = [];
-    let retryMs = 0;
-    const parser = createParser({
-      onEvent: (message) => messages.push(message),
-      onRetry: (milliseconds) => (retryMs = milliseconds),
-    });
-    for await (const chunk of this.context.transport.streamResponse(this.request, this.signal)) {
-      if (chunk instanceof AttemptFailure) {
-        return chunk;
+  /** Returns why the connection has ended, or nothing after an abort. */
+  async *#streamConnection(): AsyncGenerator<SubscriptionEvent<Value>, AttemptFailure | undefined> {
+    const { signal } = this.#controller;
+    const reader = new EventReader(this.context.transport, this.request, signal);
+    for (let isConsumerSlow = false; ;) {
+      await reader.waitForMessage();
+      if (isConsumerSlow) {
+        // Lets the reader skip the further results that have already arrived.
+        await sleep(0, signal);
       }
-      parser.feed(chunk);
-      for (const message of messages.splice(0)) {
-        if (message.event === "problem") {
-          const failure = this.context.transport.replaceRefusedToken(classifyProblem(target, message.data));
-          failure.retryAfterMs = failure.error.code === "token_expired" ? 0 : retryMs;
-          return failure;
-        }
-        if (message.id !== undefined && !this.signal?.aborted) {
-          yield* this.#decodeIfChanged(message);
-        }
+      const message = signal.aborted ? undefined : reader.takeMessage();
+      if (message === undefined || message instanceof AttemptFailure) {
+        return message;
       }
+      const consumerTime = new Stopwatch();
+      yield* this.#decodeIfChanged(message);
+      isConsumerSlow = consumerTime.measureMonotonicMs() >= SLOW_CONSUMER_MS;
     }
-    return new AttemptFailure(new FleetUnavailableError(`The event stream of ${target} has ended`));
+  }
+
+  /** Throws the error of `failure` if it is permanent, or if the retry timeout would pass. */
+  async #waitForReconnection(failure?: AttemptFailure): Promise<void> {
+    if (!failure) {
+      return;
+    }
+    this.#outage ??= new Stopwatch();
+    const delayMs = failure.retryAfterMs || this.#backoffMs * (0.5 + Math.random() / 2);
+    this.#backoffMs = Math.min(this.#backoffMs * 2, MAX_BACKOFF_MS);
+    if (!failure.isRetryable || this.#outage.measureElapsedMs() + delayMs >= this.context.retryTimeoutMs) {
+      throw failure.error;
+    }
+    await sleep(delayMs, this.#controller.signal);
   }
 
   /** The first event of a further connection usually repeats the last result. */
@@ -82,7 +106,7 @@ export class Subscription<Value> {
     }
     const version = Number(message.id);
     yield message.event === "rejection"
-      ? { version, rejection: classifyProblem(this.request.target, message.data).error }
+      ? { version, rejection: classifyEvent(this.request.target, message.data).error }
       : { version, value: this.#decodeResult(message.data, version) };
   }
 
@@ -94,10 +118,6 @@ export class Subscription<Value> {
       throw new ResultUnavailableError(message, 200, "unreadable_result", { cause });
     }
   }
-}
-
-function classifyProblem(target: string, body: string): AttemptFailure {
-  return classifyResponse(target, { status: Number(parseObject(body).status), headers: new Headers(), body });
 }
 
 function sleep(delayMs: number, signal?: AbortSignal): Promise<void> {

@@ -7,7 +7,7 @@ import {
   PreconditionFailedError,
 } from "./errors.js";
 import { RequestTimer } from "./request-timer.js";
-import type { TokenSource } from "./token-source.js";
+import type { Token, TokenSource } from "./token-source.js";
 
 export interface HttpRequest {
   /** The encoded path and query. */
@@ -73,10 +73,26 @@ export class Transport {
     this.#fetch = fetchFunction;
   }
 
-  async sendRequest(request: HttpRequest, signal?: AbortSignal): Promise<HttpResponse | AttemptFailure> {
+  /** Returns the token for a request to `target`, or why that cannot be sent. */
+  async obtainToken(target: string, signal?: AbortSignal): Promise<Token | AttemptFailure> {
     const timer = new RequestTimer(signal);
     try {
-      const response = await timer.limitWait(this.#startRequest(request, timer).then(readResponse), this.#timeoutMs);
+      return await timer.limitWait(this.#tokens.getToken(this.#timeoutMs), this.#timeoutMs);
+    } catch (cause) {
+      const message = `${target} was not sent, because fetchToken has returned no token: ${String(cause)}`;
+      return new AttemptFailure(new FleetUnavailableError(message, 0, "", { cause })).markUnsent();
+    } finally {
+      timer.close();
+    }
+  }
+
+  async sendRequest(request: HttpRequest, token: Token, signal?: AbortSignal): Promise<HttpResponse | AttemptFailure> {
+    const timer = new RequestTimer(signal);
+    try {
+      const response = await timer.limitWait(
+        this.#startRequest(request, token, timer).then(readResponse),
+        this.#timeoutMs,
+      );
       return response.status === 401 ? this.replaceRefusedToken(classifyResponse(request.target, response)) : response;
     } catch (cause) {
       return this.#describeFailure(request, cause);
@@ -87,10 +103,18 @@ export class Transport {
 
   /** Yields the text of an event stream as it arrives. A failure is the last element. */
   async *streamResponse(request: HttpRequest, signal?: AbortSignal): AsyncGenerator<string | AttemptFailure, void> {
+    const token = await this.obtainToken(request.target, signal);
+    if (token instanceof AttemptFailure) {
+      yield token;
+      return;
+    }
     const timer = new RequestTimer(signal);
     try {
       const headers = { ...request.headers, Accept: "text/event-stream" };
-      const response = await timer.limitWait(this.#startRequest({ ...request, headers }, timer), this.#timeoutMs);
+      const response = await timer.limitWait(
+        this.#startRequest({ ...request, headers }, token, timer),
+        this.#timeoutMs,
+      );
       if (response.status !== 200 || !response.headers.get("Content-Type")?.startsWith(headers.Accept)) {
         const refusal = await timer.limitWait(readResponse(response), this.#timeoutMs);
         yield this.replaceRefusedToken(classifyResponse(request.target, refusal));
@@ -117,8 +141,8 @@ export class Transport {
     return failure;
   }
 
-  async #startRequest(request: HttpRequest, timer: RequestTimer): Promise<Response> {
-    const authorization = await this.#tokens.createHeaders();
+  async #startRequest(request: HttpRequest, token: Token, timer: RequestTimer): Promise<Response> {
+    const authorization = token.text ? { Authorization: `Bearer ${token.text}` } : undefined;
     // A browser's fetch throws if it is called as a method of another object.
     const response = await this.#fetch.call(undefined, this.#baseUrl + request.target, {
       method: request.body === undefined ? "GET" : "POST",
@@ -175,8 +199,15 @@ export function classifyResponse(target: string, { status, headers, body }: Http
   failure.isRecorded =
     isFromNode && (headers.get("Cell-Outcome-Recorded") ?? headers.get("Cell-Rejection-Recorded")) === "true";
   failure.hasExpiredResult = isFromNode && status === 410 && problem.applied === true;
-  failure.retryAfterMs = Number(headers.get("Retry-After")) * 1000 || 0;
+  failure.retryAfterMs = parseRetryAfterMs(headers);
   return failure;
+}
+
+/** A proxy may send a date instead of seconds. That is by its own clock, which `Date` shows. */
+function parseRetryAfterMs(headers: Headers): number {
+  const value = headers.get("Retry-After") ?? "0";
+  const nowMs = Date.parse(headers.get("Date") ?? "") || Date.now();
+  return Math.max(Number.isNaN(Number(value)) ? Date.parse(value) - nowMs : Number(value) * 1000, 0) || 0;
 }
 
 function selectErrorClass(status: number): new (message: string, status: number, code: string) => NotAppliedError {

@@ -62,6 +62,14 @@ await test("reports success without a result if an integer does not fit a number
   assert.deepEqual((await cell.withBigIntegers().sendCommand("addItem")).value, { id: 9007199254740993n });
 });
 
+await test("waits for a Retry-After that is a date", async () => {
+  let attemptCount = 0;
+  const headers = { Date: "Thu, 04 Mar 2027 09:30:00 GMT", "Retry-After": "Thu, 04 Mar 2027 09:31:00 GMT" };
+  const cell = createCell(() => Promise.resolve(new Response(`attempt ${++attemptCount}`, { status: 503, headers })));
+  await assert.rejects(cell.sendCommand("addItem"));
+  assert.equal(attemptCount, 1);
+});
+
 await test("refuses invalid settings without printing the token", () => {
   assert.throws(() => new FleetClient("localhost:8080"), /url must have the form/);
   assert.throws(() => new FleetClient("http://localhost", { retryTimeoutMs: 90_001 }), /retryTimeoutMs=90001/);

@@ -22,9 +22,22 @@ await test("writes a number that may have been rounded with an exponent, which a
 await test("repeats the query parameter of an array, and refuses a nested object", () => {
   assert.equal(
     encodeQuery({ tags: ["a b", "c+d"], none: [], note: null, flag: false }),
-    "?flag=false&tags=a%20b&tags=c%2Bd",
+    "?flag=false&none%5B%5D&tags=a%20b&tags=c%2Bd",
   );
   assert.throws(() => encodeQuery({ nested: {} }), TypeError);
+});
+
+await test("ignores a toJSON method of the prototype of bigint", (context) => {
+  Object.defineProperty(BigInt.prototype, "toJSON", { value: () => "text", configurable: true });
+  context.after(() => Reflect.deleteProperty(BigInt.prototype, "toJSON"));
+  assert.equal(encodeJson({ cents: 2450n }), '{"cents":2450}');
+  assert.equal(encodeQuery({ cents: 2450n }), "?cents=2450");
+});
+
+await test("keeps the map key __proto__ of a result with a large integer", () => {
+  assert.deepEqual(Object.entries(decodeJson('{"__proto__":9007199254740993}', true) as object), [
+    ["__proto__", 9007199254740993n],
+  ]);
 });
 
 await test("refuses an id that would address another cell or route", () => {

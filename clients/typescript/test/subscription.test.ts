@@ -88,3 +88,53 @@ for (const ending of ["an abort", "leaving the loop"]) {
     );
   });
 }
+
+await test("closes the connection at return() while next() is pending", async () => {
+  let signal: AbortSignal | null | undefined;
+  const events = new FleetClient("http://127.0.0.1:1", {
+    fetch: (_, request) => {
+      signal = request?.signal;
+      return Promise.resolve(createStream("id: 1\ndata: 7\n\n", request));
+    },
+  })
+    .getCell("cart", "alice")
+    .subscribeToQuery("getTotal");
+  await events.next();
+  const pendingEvent = events.next();
+
+  const completion = events.return();
+
+  assert.equal(signal?.aborted, true);
+  assert.deepEqual([(await pendingEvent).done, (await completion).done], [true, true]);
+});
+
+for (const blocksEventLoop of [false, true]) {
+  await test(`skips the results that arrive while the consumer is busy, with blocksEventLoop=${blocksEventLoop}`, async () => {
+    let sendResult!: (version: number) => void;
+    const body = new ReadableStream<Uint8Array>({
+      start(controller) {
+        sendResult = (version) => controller.enqueue(new TextEncoder().encode(`id: ${version}\ndata: ${version}\n\n`));
+        sendResult(1);
+      },
+    });
+    const cell = new FleetClient("http://127.0.0.1:1", {
+      fetch: () => Promise.resolve(new Response(body, { headers: { "Content-Type": "text/event-stream" } })),
+    }).getCell("cart", "alice");
+
+    const versions = [];
+    for await (const { version } of cell.subscribeToQuery("getTotal")) {
+      versions.push(version);
+      if (version > 1) {
+        break;
+      }
+      [2, 3, 4].forEach(sendResult);
+      if (blocksEventLoop) {
+        Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 50);
+      } else {
+        await new Promise((resolve) => setTimeout(resolve));
+      }
+    }
+
+    assert.deepEqual(versions, [1, 4]);
+  });
+}
