@@ -1,8 +1,14 @@
+import enum
 import unittest
-from datetime import date
+from datetime import UTC, date, datetime, time
 from decimal import Decimal
+from zoneinfo import ZoneInfo
 
 from cellfleet._encoding import encode_json, encode_query, encode_segment
+
+
+class Depot(str, enum.Enum):  # noqa: UP042 - Unlike a StrEnum, its __str__ returns the name.
+    NORTH = "north"
 
 
 class EncodingTest(unittest.TestCase):
@@ -18,7 +24,20 @@ class EncodingTest(unittest.TestCase):
 
     def test_repeats_query_parameter_of_list(self) -> None:
         argument = {"tags": ["a b", "c+d"], "none": [], "note": None, "flag": False, "price": Decimal("1.50")}
-        self.assertEqual(encode_query(argument), "?tags=a%20b&tags=c%2Bd&flag=false&price=1.50")
+        self.assertEqual(encode_query(argument), "?flag=false&none%5B%5D&price=1.50&tags=a%20b&tags=c%2Bd")
+
+    def test_sends_value_of_enum_member_in_query_as_in_command(self) -> None:
+        north = Depot.NORTH
+        self.assertEqual(encode_json({north: [north]}), b'{"north":["north"]}')
+        self.assertEqual(encode_query({north: [north], "one": north}), "?north=north&one=north")
+
+    def test_keeps_zone_of_datetime(self) -> None:
+        zone = ZoneInfo("Europe/Berlin")
+        times = [datetime(2027, 10, 31, 2, 30, tzinfo=zone, fold=1), datetime(2027, 1, 1, tzinfo=UTC)]
+        self.assertEqual(
+            encode_json(times), b'["2027-10-31T02:30:00+01:00[Europe/Berlin]","2027-01-01T00:00:00+00:00"]'
+        )
+        self.assertRaisesRegex(ValueError, "zone", encode_json, time(9, tzinfo=zone))
 
     def test_refuses_mapping_as_query_parameter(self) -> None:
         with self.assertRaisesRegex(TypeError, "nested is a mapping"):

@@ -6,7 +6,7 @@ from unittest import mock
 from cellfleet import FleetClient, FleetUnavailableError, OutcomeUnknownError
 from cellfleet._fleet_status import FleetStatus, FleetStatusCache
 from cellfleet._retry_budget import RetryBudget
-from cellfleet._transport import AttemptFailure, Transport
+from cellfleet._transport import AttemptFailure, Transport, classify_problem
 
 LOST_RESPONSE = AttemptFailure(FleetUnavailableError("The connection was reset"), may_be_applied=True)
 
@@ -48,6 +48,11 @@ class RetryTest(unittest.TestCase):
         with mock.patch("time.sleep", suspend_machine):
             self.assertRaises(OutcomeUnknownError, self.cell.send_command, "addItem")
         self.send_request.assert_called_once()
+
+    def test_reads_retry_after_that_is_date(self) -> None:
+        headers = {"Date": "Thu, 04 Mar 2027 09:30:00 GMT", "Retry-After": "Thu, 04 Mar 2027 09:31:00 GMT"}
+        self.assertEqual(classify_problem("/", 503, headers, b"").retry_after_seconds, 60)
+        self.assertEqual(classify_problem("/", 503, {"Retry-After": "soon"}, b"").retry_after_seconds, 0)
 
     def test_unknown_outcome_keeps_its_key_when_pickled(self) -> None:
         error = pickle.loads(pickle.dumps(OutcomeUnknownError(FleetUnavailableError("Timeout", 504), "key-1", True)))

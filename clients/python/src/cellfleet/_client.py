@@ -28,7 +28,7 @@ class Reply(Generic[Value_co]):
 
 
 class FleetClient:
-    """The client of one fleet. Threads may share it, but processes may not, so create it after a fork.
+    """The client of one fleet. Threads may share it, and a forked process opens its own connections.
 
     Args:
         url: A load balancer or a node, optionally with a path prefix.

@@ -91,11 +91,14 @@ class ModuleGenerator:
         return self._format_type(message["content"]["application/json"]["schema"])
 
     def _define_cell_class(self, cell_type: str, methods: dict[str, JsonObject]) -> None:
+        check_distinct_names(cell_type, methods)
         type_prefix = convert_to_pascal_case(cell_type)
         method_namespace = Namespace([*dir(Cell), *self._type_names.values()])
         members = [CONSTRUCTOR.format(cell_type=cell_type)]
+        # The cell's own methods get their names before any subscription, so a new query renames none of them.
+        names = {method: method_namespace.allocate_name(convert_to_snake_case(method)) for method in methods}
         for method, path_item in methods.items():
-            name = method_namespace.allocate_name(convert_to_snake_case(method))
+            name = names[method]
             parameters, arguments = "self", repr(method)
             operation = path_item.get("post") or path_item["get"]
             if argument_type := self._define_argument_type(type_prefix + convert_to_pascal_case(method), operation):
@@ -132,6 +135,15 @@ class ModuleGenerator:
         required_names = [parameter["name"] for parameter in parameters if parameter.get("required")]
         self._define_type(name, {"properties": properties, "required": required_names})
         return name if required_names else f"{name} | None = None"
+
+
+def check_distinct_names(cell_type: str, methods: Iterable[str]) -> None:
+    """Refuses methods with one Python name. With a suffix, adding one could redirect the calls of another."""
+    methods_by_name: dict[str, str] = {}
+    for method in methods:
+        name = convert_to_snake_case(method)
+        if (other := methods_by_name.setdefault(name, method)) != method:
+            sys.exit(f"cellfleet-generate: the methods {other} and {method} of {cell_type} would both be named {name}")
 
 
 def convert_to_pascal_case(name: str) -> str:

@@ -2,6 +2,8 @@ import threading
 import time
 from collections.abc import Callable
 
+from ._process_local import ProcessLocal
+
 CAPACITY = 200.0
 RETRIES_PER_CALL = 0.1
 RETRIES_PER_SECOND = 10
@@ -12,16 +14,16 @@ class RetryBudget:
 
     def __init__(self, get_time_seconds: Callable[[], float] = time.monotonic) -> None:
         self._get_time_seconds = get_time_seconds
-        self._lock = threading.Lock()
+        self._lock = ProcessLocal(threading.Lock)
         self._balance = CAPACITY
         self._refill_time_seconds = get_time_seconds()
 
     def record_call(self) -> None:
-        with self._lock:
+        with self._lock.get_value():
             self._add_retries(RETRIES_PER_CALL)
 
     def try_acquire_retry(self) -> bool:
-        with self._lock:
+        with self._lock.get_value():
             time_seconds = self._get_time_seconds()
             self._add_retries((time_seconds - self._refill_time_seconds) * RETRIES_PER_SECOND)
             self._refill_time_seconds = time_seconds

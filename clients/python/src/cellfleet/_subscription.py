@@ -1,15 +1,16 @@
 import json
 import random
 import time
-from collections.abc import Generator, Iterator, Mapping
+from collections.abc import Generator, Mapping
 from contextlib import closing
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
 from ._call import CallContext
-from ._errors import FleetUnavailableError, NotAppliedError, ResultUnavailableError
+from ._errors import NotAppliedError, ResultUnavailableError
+from ._event_reader import EventReader, classify_event
 from ._stopwatch import Stopwatch
-from ._transport import AttemptFailure, classify_problem, parse_object
+from ._transport import AttemptFailure
 
 INITIAL_BACKOFF_SECONDS = 0.1
 MAX_BACKOFF_SECONDS = 5
@@ -44,23 +45,20 @@ def stream_events(
     backoff_seconds = INITIAL_BACKOFF_SECONDS
     previous_content = None
     while True:
-        failure = AttemptFailure(FleetUnavailableError(f"The event stream of {target} has ended"), may_be_applied=False)
-        retry_seconds = 0.0
-        with closing(context.transport.stream_response(target, headers)) as chunks:
-            for fields in parse_events(chunks):
-                if isinstance(fields, AttemptFailure):
-                    failure, retry_seconds = fields, fields.retry_after_seconds
-                elif fields.get(b"event") == b"problem":
-                    failure, retry_seconds = classify_event(target, fields), int(fields.get(b"retry", 0)) / 1000
-                    break
-                elif b"id" in fields:
+        response = context.transport.open_stream(target, headers)
+        if isinstance(response, AttemptFailure):
+            failure = response
+        else:
+            with closing(EventReader(context.transport, target, response)) as reader:
+                while not isinstance(event := reader.take_event(), AttemptFailure):
                     outage, backoff_seconds = None, INITIAL_BACKOFF_SECONDS
                     # The first event of a further connection usually repeats the last result.
-                    if (content := (fields.get(b"event"), fields.get(b"data"))) != previous_content:
+                    if (content := (event.get(b"event"), event.get(b"data"))) != previous_content:
                         previous_content = content
-                        yield decode_event(target, fields)
+                        yield decode_event(target, event)
+            failure = event
         outage = outage or Stopwatch()
-        delay_seconds = retry_seconds or backoff_seconds * random.uniform(0.5, 1)
+        delay_seconds = failure.retry_after_seconds or backoff_seconds * random.uniform(0.5, 1)
         backoff_seconds = min(backoff_seconds * 2, MAX_BACKOFF_SECONDS)
         if (
             not failure.is_retryable
@@ -68,23 +66,6 @@ def stream_events(
         ):
             raise failure.error
         time.sleep(delay_seconds)
-
-
-def parse_events(chunks: Iterator[bytes | AttemptFailure]) -> Iterator[dict[bytes, bytes] | AttemptFailure]:
-    """Yields the fields of each complete event. A node writes each field on one line."""
-    unparsed = b""
-    for chunk in chunks:
-        if isinstance(chunk, AttemptFailure):
-            yield chunk
-            return
-        *events, unparsed = (unparsed + chunk).split(b"\n\n")
-        for event in events:
-            yield {name: value for name, _, value in (line.partition(b": ") for line in event.split(b"\n"))}
-
-
-def classify_event(target: str, fields: Mapping[bytes, bytes]) -> AttemptFailure:
-    body = fields.get(b"data", b"")
-    return classify_problem(target, parse_object(body).get("status", 0), {}, body)
 
 
 def decode_event(target: str, fields: Mapping[bytes, bytes]) -> SubscriptionEvent[Any]:

@@ -1,8 +1,10 @@
 import json
 import re
 import ssl
-from collections.abc import Generator, Mapping
+import time
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
+from email.utils import parsedate_to_datetime
 from typing import Any
 
 import urllib3
@@ -16,6 +18,7 @@ from ._errors import (
     NotAppliedError,
     PreconditionFailedError,
 )
+from ._process_local import ProcessLocal
 
 MAX_IDLE_CONNECTIONS = 256
 # A node sends a comment on an event stream after at most this silence.
@@ -64,13 +67,15 @@ class Transport:
         self._url = url
         self._path_prefix = (urllib3.util.parse_url(url).path or "").rstrip("/")
         self._headers = {"Authorization": f"Bearer {api_token}"} if api_token else {}
-        self._pool = urllib3.PoolManager(
-            maxsize=MAX_IDLE_CONNECTIONS,
-            retries=False,
-            ssl_context=ssl_context,
-            timeout=urllib3.Timeout(total=timeout_seconds),
-        ).connection_from_url(url)
-        self._stream_timeout = urllib3.Timeout(timeout_seconds, read=COMMENT_INTERVAL_SECONDS + timeout_seconds)
+        self._pool = ProcessLocal(
+            lambda: urllib3.PoolManager(
+                maxsize=MAX_IDLE_CONNECTIONS,
+                retries=False,
+                ssl_context=ssl_context,
+                timeout=urllib3.Timeout(total=timeout_seconds),
+            ).connection_from_url(url)
+        )
+        self._stream_timeout = urllib3.Timeout(connect=timeout_seconds, read=COMMENT_INTERVAL_SECONDS + timeout_seconds)
         self._is_closed = False
 
     def send_request(
@@ -81,7 +86,7 @@ class Transport:
             return AttemptFailure(error, may_be_applied=False, is_retryable=False)
         method = "GET" if body is None else "POST"
         try:
-            return self._pool.urlopen(
+            return self._pool.get_value().urlopen(
                 method,
                 self._path_prefix + target,
                 body,
@@ -92,24 +97,29 @@ class Transport:
         except HTTPError as cause:
             return self._describe_failure(target, cause)
 
-    def stream_response(self, target: str, headers: Mapping[str, str]) -> Generator[bytes | AttemptFailure, None, None]:
-        """Yields the bytes of an event stream as they arrive. A failure is the last element."""
+    def open_stream(self, target: str, headers: Mapping[str, str]) -> urllib3.BaseHTTPResponse | AttemptFailure:
+        """Returns the response of an event stream, which the caller must close."""
         headers = {**headers, "Accept": "text/event-stream"}
         response = self.send_request(target, headers, preload_content=False, timeout=self._stream_timeout)
-        if isinstance(response, AttemptFailure):
-            yield response
-            return
+        if isinstance(response, AttemptFailure) or (
+            response.status == 200 and response.headers.get("Content-Type", "").startswith(headers["Accept"])
+        ):
+            return response
         try:
-            if response.status != 200 or not response.headers.get("Content-Type", "").startswith(headers["Accept"]):
-                yield classify_response(target, response)
-                return
+            return classify_response(target, response)
+        except HTTPError as cause:
+            return self._describe_failure(target, cause)
+        finally:
+            response.close()
+            response.release_conn()
+
+    def read_chunks(self, target: str, response: urllib3.BaseHTTPResponse) -> Iterator[bytes | AttemptFailure]:
+        """Yields the bytes of an event stream as they arrive. A failure is the last element."""
+        try:
             while not self._is_closed and (chunk := response.read1(MAX_CHUNK_BYTES)):
                 yield chunk
         except HTTPError as cause:
             yield self._describe_failure(target, cause)
-        finally:
-            response.close()
-            response.release_conn()
 
     def _describe_failure(self, target: str, cause: HTTPError) -> AttemptFailure:
         error = FleetUnavailableError(f"{target} failed at {self._url}: {cause}")
@@ -119,7 +129,7 @@ class Transport:
 
     def close(self) -> None:
         self._is_closed = True
-        self._pool.close()
+        self._pool.get_value().close()
 
 
 def parse_object(body: bytes) -> dict[str, Any]:
@@ -150,7 +160,6 @@ def classify_problem(target: str, status: int, headers: Mapping[str, str], body:
         FleetUnavailableError if is_retryable or not is_from_node else ERROR_CLASSES.get(status, InvalidRequestError)
     )
     recorded_header = headers.get("Cell-Outcome-Recorded", headers.get("Cell-Rejection-Recorded"))
-    retry_after = headers.get("Retry-After", "")
     return AttemptFailure(
         error_class(f"{target} failed with status={status} code={code}: {detail}", status, code),
         # A cell can reject a request with any code.
@@ -158,5 +167,17 @@ def classify_problem(target: str, status: int, headers: Mapping[str, str], body:
         is_retryable=is_retryable,
         is_recorded=is_from_node and recorded_header == "true",
         has_expired_result=is_from_node and status == 410 and problem.get("applied") is True,
-        retry_after_seconds=float(retry_after) if retry_after.isdecimal() else 0,
+        retry_after_seconds=parse_retry_after_seconds(headers),
     )
+
+
+def parse_retry_after_seconds(headers: Mapping[str, str]) -> float:
+    """A proxy may send a date instead of seconds. That is by its own clock, which `Date` shows."""
+    value = headers.get("Retry-After", "0")
+    if value.isdecimal():
+        return float(value)
+    try:
+        now_seconds = parsedate_to_datetime(headers["Date"]).timestamp() if "Date" in headers else time.time()
+        return max(parsedate_to_datetime(value).timestamp() - now_seconds, 0)
+    except ValueError:
+        return 0
