@@ -128,17 +128,25 @@ public final class ArgumentCodec {
   }
 
   private ByteString convertJson(ByteString json) {
-    return queryString ? Json.readDocument(json, ArgumentCodec::toQueryString) : json;
+    return queryString ? Json.readDocument(json, this::toQueryString) : json;
   }
 
-  private static ByteString toQueryString(JsonParser parser) {
+  private boolean isOptionalMember(String name) {
+    RecordMember member = codec.findMember(name);
+    return member != null && member.isOptional();
+  }
+
+  private ByteString toQueryString(JsonParser parser) {
     StringJoiner query = new StringJoiner("&");
     Json.forEachMember(
         parser,
         name -> {
           String prefix = URLEncoder.encode(name, UTF_8) + "=";
           if (parser.isExpectedStartArrayToken()) {
-            while (parser.nextToken() != JsonToken.END_ARRAY) {
+            if (parser.nextToken() == JsonToken.END_ARRAY && isOptionalMember(name)) {
+              query.add(URLEncoder.encode(name + RecordCodec.EMPTY_LIST_SUFFIX, UTF_8));
+            }
+            for (; !parser.hasToken(JsonToken.END_ARRAY); parser.nextToken()) {
               query.add(prefix + URLEncoder.encode(parser.getString(), UTF_8));
             }
           } else {

@@ -24,6 +24,9 @@ import tools.jackson.core.io.SerializedString;
 
 /** A record, as a JSON object with one member per component. */
 final class RecordCodec implements TypeCodec {
+  /** The query parameter {@code tags[]} without a value is an empty list, and not an absent one. */
+  static final String EMPTY_LIST_SUFFIX = "[]";
+
   private final Class<?> type;
 
   /** The value of {@link SealedCodec#TYPE_MEMBER}, if this codec belongs to a sealed interface. */
@@ -160,19 +163,31 @@ final class RecordCodec implements TypeCodec {
     Object[] values = new Object[members.size()];
     for (String name : parameters.keySet()) {
       try {
-        RecordMember member = getUnsetMember(name, values);
-        values[member.getIndex()] = member.parseParameter(parameters.get(name));
+        List<String> texts = parameters.get(name);
+        boolean isEmptyList = namesEmptyList(name) && texts.equals(List.of(""));
+        RecordMember member = getUnsetMember(isEmptyList ? removeSuffix(name) : name, values);
+        values[member.getIndex()] = member.parseParameter(isEmptyList ? List.of() : texts);
       } catch (DecodingException e) {
         throw e.prependPath(name);
       }
     }
     for (RecordMember member : memberList) {
-      // A query string has no other form for an empty collection.
+      // Generated clients omit an empty collection.
       if (values[member.getIndex()] == null && member.isRepeatedParameter()) {
         values[member.getIndex()] = member.getMissingValue(Source.STORAGE);
       }
     }
     return createRecord(values, Source.REQUEST);
+  }
+
+  private boolean namesEmptyList(String parameterName) {
+    RecordMember member =
+        parameterName.endsWith(EMPTY_LIST_SUFFIX) ? members.get(removeSuffix(parameterName)) : null;
+    return member != null && member.isRepeatedParameter();
+  }
+
+  private static String removeSuffix(String parameterName) {
+    return parameterName.substring(0, parameterName.length() - EMPTY_LIST_SUFFIX.length());
   }
 
   /** Builds the record from a body without any member. */

@@ -44,7 +44,9 @@ record ScalarCodec(
 
   private Object parseText(String text, Source source) {
     try {
-      Object value = textParser.apply(text);
+      // A client without the schema sends one form of a time in a zone for every type.
+      boolean ignoresZone = source == Source.REQUEST && "date-time".equals(schema.get("format"));
+      Object value = textParser.apply(ignoresZone ? ScalarParsers.removeZoneSuffix(text) : text);
       // A stored offset may predate a change of the zone's rules, and then gives the instant.
       if (value instanceof ZonedDateTime time && source == Source.REQUEST) {
         ScalarParsers.checkOffset(time, text);

@@ -35,6 +35,8 @@ final class ScalarParsers {
 
   private static final Pattern DATE_AND_SPACE = Pattern.compile("^([-+0-9]+) ");
 
+  private static final Pattern ZONE_SUFFIX = Pattern.compile("\\[[\\w/+ -]++]\\z");
+
   private ScalarParsers() {}
 
   /** Refuses an unpaired surrogate, which has no UTF-8 form. */
@@ -83,6 +85,11 @@ final class ScalarParsers {
    */
   static String normalizeDateTime(String text) {
     return DATE_AND_SPACE.matcher(text).replaceFirst("$1T").replace(' ', '+');
+  }
+
+  /** Removes a zone such as {@code [Europe/Paris]}, which RFC 9557 lets a reader ignore. */
+  static String removeZoneSuffix(String text) {
+    return text.endsWith("]") ? ZONE_SUFFIX.matcher(text).replaceFirst("") : text;
   }
 
   /** A space is a plus sign that a query string did not escape. */

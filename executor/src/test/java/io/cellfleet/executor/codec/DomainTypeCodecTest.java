@@ -21,6 +21,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DomainTypeCodecTest {
   sealed interface Expression {}
@@ -195,6 +196,34 @@ class DomainTypeCodecTest {
     assertThat(decodeQuery(Filter.class, ""))
         .isEqualTo(new Filter(Set.of(), List.of(), Optional.empty()));
     assertThatThrownBy(() -> decodeBody(Filter.class, "")).hasMessageContaining("tags: required");
+  }
+
+  @Test
+  void queryStringDistinguishesEmptyCollectionFromAbsentOne() {
+    var filter = new Filter(Set.of(), List.of(), Optional.of(Set.of()));
+    ArgumentCodec codec = ArgumentCodec.forQueryString(Filter.class);
+
+    assertThat(decodeQuery(Filter.class, "owners[]&tags%5B%5D=")).isEqualTo(filter);
+    assertThat(codec.decodeArgument(codec.encodeArgument(filter))).isEqualTo(filter);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"owners[]=a", "owners[]&owners=a", "owners=a&owners[]", "other[]", "[]"})
+  void refusesEmptyListWithElementOrUnknownName(String query) {
+    assertThatThrownBy(() -> decodeQuery(Filter.class, query))
+        .isInstanceOf(InvalidArgumentException.class);
+  }
+
+  @Test
+  void ignoresZoneOfInstantOnlyInRequest() {
+    record Start(Instant time) {}
+    String text = "2027-10-26T17:00:00+02:00[Europe/Berlin]";
+
+    assertThat(decodeBody(Start.class, "{'time':'" + text + "'}"))
+        .isEqualTo(new Start(Instant.parse("2027-10-26T15:00:00Z")));
+    assertThatThrownBy(
+            () -> ValueCodec.forState(Instant.class).decodeValue(toJson("'" + text + "'"), "time"))
+        .hasMessageContaining("instant");
   }
 
   sealed interface Mixed {}
