@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.timeout.IdleStateEvent;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -76,11 +77,15 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpRespon
     if (status < 200) {
       return;
     }
+    HttpHeaders headers = response.headers();
+    boolean isDirect =
+        status >= 400
+            && channel.localAddress() instanceof InetSocketAddress local
+            && Integer.toString(local.getPort()).equals(headers.get("Cell-Client-Port"));
     // After 421, a new connection can lead to another backend of a load balancer.
     if (!exchange.keepsAlive() || !HttpUtil.isKeepAlive(response) || status == 421) {
       channel.close();
     }
-    HttpHeaders headers = response.headers();
     completeExchange(
         new Outcome.Response(
             status,
@@ -93,6 +98,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<FullHttpRespon
             headers.contains("Cell-Outcome-Recorded", "true", true)
                 || (status == 409 && headers.contains("Cell-Rejection-Recorded", "true", true)),
             headers.contains(ResultMembers.NULLS_HEADER, ResultMembers.EXPLICIT_NULLS, true),
+            isDirect,
             headers.get("Server-Timing", ""),
             response.content().toString(UTF_8)));
   }

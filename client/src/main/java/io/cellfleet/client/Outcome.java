@@ -18,6 +18,7 @@ public sealed interface Outcome {
    * @param replayed an earlier attempt produced the response
    * @param outcomeRecorded the status is not 200, and every attempt of the command has this outcome
    * @param hasExplicitNulls the body has {@code null} for each empty {@code Optional}
+   * @param isDirect a node has sent this error on the client's own connection, and not to a proxy
    * @param serverTiming {@code Server-Timing}, or empty unless the request was slow
    */
   record Response(
@@ -29,6 +30,7 @@ public sealed interface Outcome {
       boolean replayed,
       boolean outcomeRecorded,
       boolean hasExplicitNulls,
+      boolean isDirect,
       String serverTiming,
       String body)
       implements Outcome {
@@ -45,6 +47,7 @@ public sealed interface Outcome {
           /* replayed= */ false,
           /* outcomeRecorded= */ false,
           /* hasExplicitNulls= */ true,
+          /* isDirect= */ false,
           /* serverTiming= */ "",
           json);
     }

@@ -143,15 +143,11 @@ final class ReplyDecoder<T> {
     if (response.status() == 200 || response.status() == 504) {
       return true;
     }
-    if (isNodeAddress.test(endpoint)) {
-      return mayFollowForwarding(response.status()) && !response.parseBody().has("retryable");
+    // A sidecar or another proxy can listen at a node's advertised address.
+    if (response.isDirect() && isNodeAddress.test(endpoint)) {
+      return false;
     }
     // A cell can reject a request with any code.
     return response.status() == 409 || !MALFORMED_REQUEST_CODES.contains(response.parseCode());
-  }
-
-  /** Unlike a node, a proxy can answer with such a status after it has forwarded the request. */
-  private static boolean mayFollowForwarding(int status) {
-    return status < 300 || status == 408 || status >= 499;
   }
 }

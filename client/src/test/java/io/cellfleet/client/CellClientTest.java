@@ -46,7 +46,7 @@ class CellClientTest {
         createResponder(200));
     try (CellClient client = createClient(LONG_TIMEOUT, LONG_TIMEOUT)) {
       assertThat(sendRequest(client, COMMAND).join())
-          .isEqualTo(new Response(200, 7, 3, "node1", true, false, false, false, "", "{}"));
+          .isEqualTo(new Response(200, 7, 3, "node1", true, false, false, false, false, "", "{}"));
     }
     assertThat(describeAttempts()).containsExactly("429", "503", "504", "CONNECTION_LOST", "200");
     assertThat(exchanges)

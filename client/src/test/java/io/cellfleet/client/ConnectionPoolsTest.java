@@ -154,7 +154,8 @@ class ConnectionPoolsTest {
       assertThat(attempt)
           .succeedsWithin(TIMEOUT)
           .extracting(Attempt::outcome)
-          .isEqualTo(new Outcome.Response(503, -1, -1, "", false, false, false, false, "", "{}"));
+          .isEqualTo(
+              new Outcome.Response(503, -1, -1, "", false, false, false, false, false, "", "{}"));
     }
   }
 
@@ -178,7 +179,8 @@ class ConnectionPoolsTest {
       assertThat(attempt)
           .succeedsWithin(TIMEOUT)
           .extracting(Attempt::outcome)
-          .isEqualTo(new Outcome.Response(200, -1, -1, "", false, false, false, false, "", "{}"));
+          .isEqualTo(
+              new Outcome.Response(200, -1, -1, "", false, false, false, false, false, "", "{}"));
     }
   }
 

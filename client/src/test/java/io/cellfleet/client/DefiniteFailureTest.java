@@ -75,6 +75,17 @@ class DefiniteFailureTest {
   }
 
   @Test
+  void takesAdvertisedAddressForNodeOnlyIfNodeHasSeenPortOfClient() {
+    proxy.setRoutes(proxy.formatRoute("a", "s"));
+    proxy.setResponses(createProblem(500, "cell_quarantined"));
+    assertThatThrownBy(this::sendCommand).isInstanceOf(CellFailedException.class);
+
+    proxy.extraHeaders = Headers.of("Cell-Client-Port", "1");
+
+    assertThatThrownBy(this::sendCommand).isInstanceOf(OutcomeUnknownException.class);
+  }
+
+  @Test
   void failsUnsentWhileRouteFetchGetsStatus401() {
     proxy.routesRefusal = createProblem(401, "unauthorized");
 

@@ -238,6 +238,12 @@ final class FakeNode implements AutoCloseable {
   private static void sendResponse(HttpExchange exchange, Response response) throws IOException {
     try (exchange) {
       byte[] body = response.body().getBytes(UTF_8);
+      if (response.body().contains("retryable")) {
+        exchange
+            .getResponseHeaders()
+            .putIfAbsent(
+                "Cell-Client-Port", List.of(String.valueOf(exchange.getRemoteAddress().getPort())));
+      }
       exchange.sendResponseHeaders(response.status(), body.length);
       exchange.getResponseBody().write(body);
     }

@@ -184,7 +184,6 @@ class FleetClientTest {
   @ParameterizedTest
   @ValueSource(ints = {202, 408, 503})
   void reportsUnknownOutcomeForStatusOfProxy(int status) {
-    // At a listed address, only the body distinguishes a proxy's 503 from a node's.
     node.setRoutes(node.formatRoute("a", "s"));
     node.setResponses(new Response(status, "upstream reset"));
 

@@ -192,7 +192,8 @@ class OwnerRouterTest {
     InetSocketAddress owner = BaseUrl.parse(nodeA.getUrl()).address();
     var options = new ClientOptions("", 1, 1, Duration.ofMinutes(1), Duration.ofMinutes(1));
     var seeds = List.of(BaseUrl.parse(seed.getUrl()).address());
-    var refusal = new Outcome.Response(429, -1, -1, "", false, false, false, false, "", "{}");
+    var refusal =
+        new Outcome.Response(429, -1, -1, "", false, false, false, false, false, "", "{}");
 
     try (var router = new OwnerRouter(options, seeds, /* discoversNodes= */ true)) {
       // An owner that has been silent for two seconds is avoided until its next probe.

@@ -194,7 +194,17 @@ class ResultTypeTest {
     var request = CellRequest.createQuery("cart", "alice", "getItem", Map.of());
     var response =
         new Outcome.Response(
-            200, 7, 3, "a", false, false, false, hasExplicitNulls, "", body.replace('\'', '"'));
+            200,
+            7,
+            3,
+            "a",
+            false,
+            false,
+            false,
+            hasExplicitNulls,
+            false,
+            "",
+            body.replace('\'', '"'));
     return new ReplyDecoder<>(request, resultType, _ -> true).decodeReply(response).value();
   }
 }

@@ -213,7 +213,7 @@ final class EventStream {
     server.observer.recordResponse(
         labels, response.status().code(), System.nanoTime() - startNanos);
     return ResponseEncoder.encodeResponse(
-        channel.alloc(), responseFilter.apply(response), "close", /* omitsBody= */ false);
+        channel, responseFilter.apply(response), "close", /* omitsBody= */ false);
   }
 
   /** The part of the stream that the node's event loop owns. */

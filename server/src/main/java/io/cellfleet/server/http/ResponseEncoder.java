@@ -1,11 +1,12 @@
 package io.cellfleet.server.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.util.AsciiString;
+import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.Date;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +36,13 @@ final class ResponseEncoder {
    * @param connectionOption the value of the {@code Connection} header, if any
    */
   static ByteBuf encodeResponse(
-      ByteBufAllocator allocator,
+      Channel channel,
       FullHttpResponse response,
       @Nullable String connectionOption,
       boolean omitsBody) {
     ByteBuf body = response.content();
     int bodyBytes = omitsBody ? 0 : body.readableBytes();
-    ByteBuf output = allocator.ioBuffer(USUAL_HEAD_BYTES + bodyBytes);
+    ByteBuf output = channel.alloc().ioBuffer(USUAL_HEAD_BYTES + bodyBytes);
     ByteBufUtil.writeAscii(output, VERSION);
     ByteBufUtil.writeAscii(output, response.status().codeAsText());
     ByteBufUtil.writeAscii(output.writeByte(' '), response.status().reasonPhrase());
@@ -49,6 +50,11 @@ final class ResponseEncoder {
     for (var headers = response.headers().iteratorCharSequence(); headers.hasNext(); ) {
       var header = headers.next();
       writeHeader(output, header.getKey(), header.getValue());
+    }
+    // Shows a client whether a proxy, which may have repeated the request, is in between.
+    if (response.status().code() >= 400
+        && channel.remoteAddress() instanceof InetSocketAddress client) {
+      writeHeader(output, "Cell-Client-Port", Integer.toString(client.getPort()));
     }
     writeHeader(output, DATE, getCurrentDate());
     if (connectionOption != null) {

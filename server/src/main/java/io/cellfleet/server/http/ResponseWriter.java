@@ -69,7 +69,7 @@ final class ResponseWriter {
     try {
       encoded =
           encodeResponse(
-              channel.alloc(),
+              channel,
               exchange.responseFilter.apply(response),
               isLast ? "close" : keepAlive,
               exchange.isHead);
@@ -87,7 +87,7 @@ final class ResponseWriter {
   /** Sends {@code response} although no request has arrived, and then ends the output. */
   void sendUnsolicitedResponse(FullHttpResponse response) {
     recordProgress();
-    ByteBuf encoded = encodeResponse(channel.alloc(), response, "close", /* omitsBody= */ false);
+    ByteBuf encoded = encodeResponse(channel, response, "close", /* omitsBody= */ false);
     writeResponse(encoded, countUnreserved(encoded), /* isLast= */ true);
   }
 
@@ -134,7 +134,7 @@ final class ResponseWriter {
     channel
         .pipeline()
         .firstContext()
-        .writeAndFlush(encodeResponse(channel.alloc(), response, "close", /* omitsBody= */ false));
+        .writeAndFlush(encodeResponse(channel, response, "close", /* omitsBody= */ false));
   }
 
   /** Ends the output once every response is sent, and the connection if the input has ended too. */
