@@ -1,6 +1,7 @@
 package io.cellfleet.client;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -11,11 +12,18 @@ import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.Base64;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.io.NumberOutput;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.deser.std.StdDeserializer;
 import tools.jackson.databind.deser.std.StdScalarDeserializer;
 import tools.jackson.databind.module.SimpleModule;
 
@@ -44,6 +52,19 @@ final class ExactScalars {
     addNumberType(module, float.class, Float::valueOf);
     addNumberType(module, Byte.class, Byte::valueOf);
     addNumberType(module, byte.class, Byte::valueOf);
+    addConvertedType(
+        module,
+        double[].class,
+        Double[].class,
+        values -> Stream.of(values).mapToDouble(Double::doubleValue).toArray(),
+        null);
+    addConvertedType(module, float[].class, Float[].class, ExactScalars::unboxFloats, null);
+    addConvertedType(
+        module, OptionalDouble.class, Double.class, OptionalDouble::of, OptionalDouble.empty());
+    addConvertedType(
+        module, OptionalLong.class, Long.class, OptionalLong::of, OptionalLong.empty());
+    addConvertedType(
+        module, OptionalInt.class, Integer.class, OptionalInt::of, OptionalInt.empty());
     return module;
   }
 
@@ -58,12 +79,56 @@ final class ExactScalars {
     Function<String, T> exactParser =
         text -> {
           T value = parser.apply(text);
-          if (new BigDecimal(value.toString()).compareTo(new BigDecimal(text)) != 0) {
+          if (!isShortestForm(new BigDecimal(text), value)) {
             throw new NumberFormatException("it would be rounded to " + value);
           }
           return value;
         };
     module.addDeserializer(type, new Deserializer<>(type, /* isNumber= */ true, exactParser));
+  }
+
+  /**
+   * Returns whether {@code decimal} is what a node writes for {@code value}. Before Java 19, {@code
+   * toString} can return more digits (JDK-4511638). Since then it returns at least two, which makes
+   * a difference for the smallest doubles.
+   */
+  private static boolean isShortestForm(BigDecimal decimal, Number value) {
+    String shortest =
+        value instanceof Float
+            ? NumberOutput.toString(value.floatValue(), /* useFastWriter= */ true)
+            : NumberOutput.toString(value.doubleValue(), /* useFastWriter= */ true);
+    return decimal.compareTo(new BigDecimal(shortest)) == 0
+        || decimal.compareTo(new BigDecimal(value.doubleValue(), new MathContext(2))) == 0;
+  }
+
+  /** Reads {@code type} as {@code boxedType}, whose deserializer Jackson's own would bypass. */
+  private static <T, B> void addConvertedType(
+      SimpleModule module,
+      Class<T> type,
+      Class<B> boxedType,
+      Function<B, T> converter,
+      @Nullable T absentValue) {
+    module.addDeserializer(
+        type,
+        new StdDeserializer<T>(type) {
+          @Override
+          public T deserialize(JsonParser parser, DeserializationContext context) {
+            return converter.apply(context.readValue(parser, boxedType));
+          }
+
+          @Override
+          public @Nullable Object getNullValue(DeserializationContext context) {
+            return absentValue;
+          }
+        });
+  }
+
+  private static float[] unboxFloats(Float[] values) {
+    float[] floats = new float[values.length];
+    for (int index = 0; index < values.length; index++) {
+      floats[index] = values[index];
+    }
+    return floats;
   }
 
   private static final class Deserializer<T> extends StdScalarDeserializer<T> {

@@ -2,10 +2,13 @@ package io.cellfleet.client;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
@@ -17,13 +20,18 @@ import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.type.LogicalType;
 
 /** Maps records to the JSON and query parameters that a node expects. */
 final class Json {
   /** Map keys are member names, and Jackson's table of names throws if too many of them collide. */
   private static final JsonFactory FACTORY =
-      JsonFactory.builder().disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES).build();
+      JsonFactory.builder()
+          .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+          // Before Java 19, Double.toString does not always return the shortest form.
+          .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+          .build();
 
   /** Encodes arguments, and reads the documents of the fleet itself. */
   static final JsonMapper MAPPER =
@@ -57,6 +65,9 @@ final class Json {
                           CoercionInputShape.Boolean)
                       .forEach(shape -> config.setCoercion(shape, CoercionAction.Fail)))
           .addModule(ExactScalars.createModule())
+          .addModule(
+              new SimpleModule("OrderedSets")
+                  .addAbstractTypeMapping(Set.class, LinkedHashSet.class))
           .build();
 
   private Json() {}
@@ -65,12 +76,17 @@ final class Json {
     return MAPPER.writeValueAsString(convertToObject(argument));
   }
 
-  /** Returns the names and values. A list or set repeats its name for each element. */
+  /**
+   * Returns the names and values. A list or set repeats its name for each element, and an empty one
+   * is {@code name[]}.
+   */
   static List<Map.Entry<String, String>> encodeParameters(Object argument) {
     List<Map.Entry<String, String>> parameters = new ArrayList<>();
     convertToObject(argument)
         .forEachEntry((name, value) -> {
-          if (value.isArray()) {
+          if (value.isArray() && value.isEmpty()) {
+            parameters.add(Map.entry(name + "[]", ""));
+          } else if (value.isArray()) {
             value.forEach(
                 element -> parameters.add(Map.entry(name, formatParameter(name, element))));
           } else if (!value.isNull()) {
@@ -86,7 +102,7 @@ final class Json {
           "Query parameter '%s' has type %s, expected a scalar, or a list or set of scalars"
               .formatted(name, value.getNodeType()));
     }
-    return value.asString();
+    return value.isFloatingPointNumber() ? MAPPER.writeValueAsString(value) : value.asString();
   }
 
   private static JsonNode convertToObject(Object argument) {

@@ -1,7 +1,12 @@
 package io.cellfleet.client;
 
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.Spliterator;
+import java.util.concurrent.CopyOnWriteArraySet;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.JsonNode;
@@ -12,20 +17,16 @@ import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.ValueSerializerModifier;
 import tools.jackson.databind.ser.std.DelegatingSerializer;
 import tools.jackson.databind.type.CollectionType;
-import tools.jackson.databind.util.ClassUtil;
 import tools.jackson.databind.util.TokenBuffer;
 
 /**
  * Writes the elements of a set in the order of their JSON. A repeated idempotency key needs the
  * same body, and {@code Set.of} iterates in another order in each process.
  *
- * <p>A set with a defined order, such as a {@code LinkedHashSet}, keeps it.
+ * <p>A set with a defined order, such as a {@code LinkedHashSet}, keeps it. Other sets of enum
+ * constants are in the order of declaration.
  */
 final class SortedSetSerializer extends DelegatingSerializer {
-  /** Names, because Java 17 has no {@code SequencedSet}. */
-  private static final Set<String> ORDERED_TYPE_NAMES =
-      Set.of("java.util.LinkedHashSet", "java.util.SequencedSet", "java.util.SortedSet");
-
   private SortedSetSerializer(ValueSerializer<?> delegate) {
     super(delegate);
   }
@@ -40,16 +41,18 @@ final class SortedSetSerializer extends DelegatingSerializer {
                   CollectionType type,
                   BeanDescription.Supplier description,
                   ValueSerializer<?> serializer) {
-                return type.isTypeOrSubTypeOf(Set.class) && !hasDefinedOrder(type.getRawClass())
+                return type.isTypeOrSubTypeOf(Set.class)
                     ? new SortedSetSerializer(serializer)
                     : serializer;
               }
             });
   }
 
-  private static boolean hasDefinedOrder(Class<?> setType) {
-    return ClassUtil.findRawSuperTypes(setType, Object.class, /* addClassItself= */ true).stream()
-        .anyMatch(type -> ORDERED_TYPE_NAMES.contains(type.getName()));
+  /** Asks the instance, because a declared type or an unmodifiable view hides the order. */
+  private static boolean hasDefinedOrder(Set<?> set) {
+    return set.spliterator().hasCharacteristics(Spliterator.ORDERED)
+        || set instanceof EnumSet
+        || set instanceof CopyOnWriteArraySet;
   }
 
   @Override
@@ -59,6 +62,24 @@ final class SortedSetSerializer extends DelegatingSerializer {
 
   @Override
   public void serialize(Object value, JsonGenerator generator, SerializationContext context) {
+    var set = (Set<?>) value;
+    if (hasDefinedOrder(set)) {
+      super.serialize(set, generator, context);
+    } else if (set.stream().allMatch(Enum.class::isInstance)) {
+      // This may be a view of an EnumSet, whose spliterator does not report its order.
+      Set<Object> constants = new LinkedHashSet<>();
+      set.stream()
+          .map(constant -> (Enum<?>) constant)
+          .sorted(Comparator.<Enum<?>>comparingInt(Enum::ordinal).thenComparing(Enum::name))
+          .forEach(constants::add);
+      super.serialize(constants, generator, context);
+    } else {
+      serializeSorted(set, generator, context);
+    }
+  }
+
+  private void serializeSorted(
+      Set<?> value, JsonGenerator generator, SerializationContext context) {
     JsonNode elements;
     try (TokenBuffer buffer = context.bufferForValueConversion()) {
       super.serialize(value, buffer, context);

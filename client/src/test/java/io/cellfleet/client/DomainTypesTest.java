@@ -4,20 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigDecimal;
+import java.time.DayOfWeek;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.core.JacksonException;
 
 /** The JSON in these tests is what a node reads and writes. */
 class DomainTypesTest {
@@ -43,6 +50,14 @@ class DomainTypesTest {
       byte[] data) {}
 
   record Tags(Set<String> tags) {}
+
+  record Primitives(
+      OptionalDouble ratio,
+      OptionalLong count,
+      OptionalInt index,
+      Optional<double[]> doubles,
+      Optional<float[]> floats,
+      Optional<long[]> longs) {}
 
   private static final String TIMES_JSON =
       "{'time':'09:30:00','local':'2027-03-04T09:30:00','offset':'2027-03-04T09:30:00+05:30',"
@@ -106,6 +121,55 @@ class DomainTypesTest {
     assertThat(encodeBody(new Tags(new HashSet<>(tags)))).isEqualTo("{'tags':['a','b','p','z']}");
     assertThat(encodeBody(new Tags(new LinkedHashSet<>(tags))))
         .isEqualTo("{'tags':['z','b','a','p']}");
+  }
+
+  @Test
+  void keepsOrderOfSetInResultAndBehindViewOrSealedElementType() {
+    String json = "{'tags':['XS','S','M','L','XL','XXL']}";
+    Tags result = readResult(json, Tags.class);
+    var parts = new LinkedHashSet<Payment>(List.of(new Cash(), new Card("1", Optional.empty())));
+
+    assertThat(encodeBody(result)).isEqualTo(json);
+    assertThat(encodeBody(new Tags(Collections.unmodifiableSet(result.tags())))).isEqualTo(json);
+    assertThat(encodeBody(new Split(parts))).containsSubsequence("Cash", "Card");
+    assertThat(encodeBody(Map.of("days", EnumSet.of(DayOfWeek.MONDAY, DayOfWeek.FRIDAY))))
+        .isEqualTo("{'days':['MONDAY','FRIDAY']}")
+        .isEqualTo(encodeBody(Map.of("days", Set.of(DayOfWeek.FRIDAY, DayOfWeek.MONDAY))));
+  }
+
+  @Test
+  void marksEmptyListInQuery() {
+    assertThat(Json.encodeParameters(new Tags(Set.of()))).containsExactly(Map.entry("tags[]", ""));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'ratio':123456789012345678.91}",
+        "{'ratio':'1'}",
+        "{'count':1.5}",
+        "{'count':'1'}",
+        "{'index':3000000000}",
+        "{'doubles':[9007199254740993]}",
+        "{'floats':[16777217]}",
+        "{'longs':[1.5]}"
+      })
+  void refusesNumberThatPrimitiveContainerWouldChange(String json) {
+    assertThatThrownBy(() -> readResult(json, Primitives.class))
+        .isInstanceOf(JacksonException.class);
+  }
+
+  @Test
+  void readsPrimitiveContainers() {
+    Primitives result =
+        readResult(
+            "{'ratio':0.1,'count':null,'doubles':[2.0E23],'floats':[0.1]}", Primitives.class);
+
+    assertThat(result.ratio()).hasValue(0.1);
+    assertThat(result.count()).isEmpty();
+    assertThat(result.index()).isEmpty();
+    assertThat(result.doubles().orElseThrow()).containsExactly(2e23);
+    assertThat(result.floats().orElseThrow()).containsExactly(0.1f);
   }
 
   @Test
