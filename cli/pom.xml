@@ -71,6 +71,12 @@
       <version>1.11.0-alpha</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.cellfleet</groupId>
+      <artifactId>cellfleet-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
     <!-- Orders the build: the integration tests start nodes that load this jar. -->
     <dependency>
       <groupId>io.cellfleet</groupId>

@@ -1,8 +1,10 @@
 """Calls ConformanceCell through the classes that were generated from the node's OpenAPI document."""
 
 import sys
+from datetime import datetime
 from typing import assert_type
 from unittest import TestCase
+from zoneinfo import ZoneInfo
 
 import cellfleet
 import cells
@@ -26,6 +28,15 @@ with cellfleet.FleetClient(sys.argv[1], api_token=sys.argv[2]) as client:
         "trees": [{"@type": "Branch", "children": {"a": {"@type": "Leaf", "scalars": scalars}}}]
     }
     assert cell.echo_forest(forest, idempotency_key="forest-1").value == forest
+
+    zoned_time = datetime(2027, 10, 31, 2, 30, tzinfo=ZoneInfo("Europe/Berlin"), fold=1)
+    times = {"instant": zoned_time, "offsetTime": zoned_time, "zonedTime": zoned_time}
+    for reply in (cell.send_command("echoBody", times), cell.send_query("echoParameters", times)):
+        assert reply.value == {
+            "instant": "2027-10-31T01:30:00Z",
+            "offsetTime": "2027-10-31T02:30:00+01:00",
+            "zonedTime": "2027-10-31T02:30:00+01:00[Europe/Berlin]",
+        }
 
     # With --strict, mypy reports an ignore comment that is unused.
     with TestCase().assertRaises(cellfleet.InvalidRequestError):

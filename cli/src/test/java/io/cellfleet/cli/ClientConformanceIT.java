@@ -1,8 +1,10 @@
 package io.cellfleet.cli;
 
 import io.cellfleet.cli.dev.DevPorts;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -11,6 +13,7 @@ import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestInstance.Lifecycle;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,6 +55,58 @@ class ClientConformanceIT {
   }
 
   @Nested
+  class JavaMapValues extends ValueConformanceSuite {
+    JavaMapValues() {
+      super(createEcho(new JavaClientDriver(), nodeUrl));
+    }
+  }
+
+  @Nested
+  class JavaRecordValues extends ValueConformanceSuite {
+    JavaRecordValues() {
+      super(createEcho(new JavaRecordDriver(), nodeUrl));
+    }
+  }
+
+  @Nested
+  @EnabledIfEnvironmentVariable(named = "JAVA_17_HOME", matches = ".+")
+  @TestInstance(Lifecycle.PER_CLASS)
+  class Java17 {
+    @AutoClose private ProcessClientDriver driver;
+
+    @BeforeAll
+    void startDriver() throws Exception {
+      Path tools = Path.of(System.getenv("JAVA_17_HOME"), "bin");
+      Path sources = Path.of("src/test/java/io/cellfleet/cli").toRealPath();
+      Path classes = Files.createDirectory(directory.resolve("java-17"));
+      String classPath = classes + File.pathSeparator + System.getProperty("java.class.path");
+      ReleaseIT.runCommand(
+          directory,
+          Path.of(System.getProperty("java.home"), "bin/javac").toString(),
+          "--release=17",
+          "--class-path=" + classPath,
+          "-d",
+          classes.toString(),
+          sources.resolve("ConformanceCell.java").toString(),
+          sources.resolve("ClientDriver.java").toString(),
+          sources.resolve("JavaRecordDriver.java").toString());
+      driver =
+          new ProcessClientDriver(
+              directory,
+              tools.resolve("java").toString(),
+              "--class-path=" + classPath,
+              JavaRecordDriver.class.getName());
+    }
+
+    @Nested
+    class RecordValues extends ValueConformanceSuite {
+      RecordValues() {
+        super(createEcho(driver, nodeUrl));
+      }
+    }
+  }
+
+  @Nested
   @EnabledIfSystemProperty(
       named = "cellfleet.clients",
       matches = "true",
@@ -83,6 +138,20 @@ class ClientConformanceIT {
     class PythonClient extends ClientConformanceSuite {
       PythonClient() {
         super(Language.PYTHON, pythonDriver, nodeUrl);
+      }
+    }
+
+    @Nested
+    class TypeScriptValues extends ValueConformanceSuite {
+      TypeScriptValues() {
+        super(createEcho(typeScriptDriver, nodeUrl));
+      }
+    }
+
+    @Nested
+    class PythonValues extends ValueConformanceSuite {
+      PythonValues() {
+        super(createEcho(pythonDriver, nodeUrl));
       }
     }
 
