@@ -27,6 +27,7 @@ import io.cellfleet.core.cell.execution.CellErrors;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.ClusterVersionStatus;
 import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.executor.ProcessMemory;
 import io.cellfleet.server.eventloop.ConnectionLimits;
 import io.cellfleet.server.testing.RawHttpClient;
 import io.cellfleet.server.testing.RawHttpClient.Response;
@@ -38,6 +39,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -319,6 +321,27 @@ final class ScopedTokenTest extends EventStreamFixture {
     assertThat(node.clientRequests)
         .extracting(request -> request.getPrincipal().getSubject())
         .containsExactly("alice", "", "bob");
+  }
+
+  @Test
+  void closesOldestConnectionWhenInputThatAwaitsVerificationExceedsItsMemory() throws IOException {
+    var verificationGate = new CompletableFuture<Instant>();
+    // Each field counts as at least 256 bytes.
+    String fields = "a:b\r\n".repeat(1_000) + formatHeader(token);
+    try (var blocked = new TokenVerifier(jwksFile, "shop", "cells", verificationGate::join)) {
+      startServer(
+          TestConfigs.HTTP_LIMITS,
+          new BearerToken("eyApiToken"),
+          new BrowserApi.Settings(blocked, CorsPolicy.NONE, 100));
+      RawHttpClient oldest = openConnection().sendRequest(QUERY, "", fields);
+      for (int index = 0; index < 2 * ProcessMemory.CONNECTION_BUFFER_BYTES / 256_000; index++) {
+        openConnection().sendRequest(QUERY, "", fields);
+      }
+
+      assertThat(oldest.isClosedByServer()).isTrue();
+    } finally {
+      verificationGate.complete(now);
+    }
   }
 
   @Test
