@@ -5,8 +5,9 @@ import java.util.Optional;
 /** Describes one attempt of a {@link Task}. Thread-safe. */
 public interface TaskContext {
   /**
-   * Returns 32 hexadecimal digits that are random for each scheduled task, and equal in all its
-   * attempts. Pass them to the external system, so that it applies the task once.
+   * Returns 32 hexadecimal digits that differ for each scheduled task, and are equal in all its
+   * attempts, also if a restore makes a handler schedule it again. Pass them to the external
+   * system, so that it applies the task once.
    */
   String getIdempotencyKey();
 

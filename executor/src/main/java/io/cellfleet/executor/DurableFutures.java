@@ -53,10 +53,12 @@ final class DurableFutures {
 
   private final CellRequest request;
   private final Transaction transaction;
+  private final WorkSeeds seeds;
   private final Set<DurableFuture<?>> unusedFutures = Sets.newIdentityHashSet();
   private @Nullable DeferredReply<?> deferredReply;
 
-  DurableFutures(CellRequest request, Transaction transaction) {
+  DurableFutures(CellRequest request, Transaction transaction, WorkSeeds seeds) {
+    this.seeds = seeds;
     this.request = request;
     this.transaction = transaction;
   }
@@ -71,7 +73,11 @@ final class DurableFutures {
     StoredTask task =
         Tasks.addTask(
             transaction,
-            method.createTask().setArgument(argument).setTraceParent(request.getTraceParent()));
+            method
+                .createTask()
+                .setIdempotencyKey(seeds.deriveTaskKey(method.getStoredName()))
+                .setArgument(argument)
+                .setTraceParent(request.getTraceParent()));
     return createFuture(
         method.getResultType(), target -> Tasks.setTarget(transaction, task, target));
   }
@@ -159,6 +165,7 @@ final class DurableFutures {
             transaction,
             continuation
                 .setMethod(handler.getStoredName())
+                .setSeed(seeds.deriveContinuationSeed(handler.getStoredName()))
                 .setGathered(future.gathered)
                 .setTraceParent(request.getTraceParent()),
             Collections.nCopies(future.targetSetters.size(), StoredOutcome.getDefaultInstance()));

@@ -11,9 +11,7 @@ import io.cellfleet.executor.codec.ValueCodec;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.security.SecureRandom;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,8 +21,6 @@ import java.util.TreeMap;
 public final class TaskMethod {
   private static final int MAX_TIMEOUT_SECONDS = 600;
   private static final int MAX_BACKOFF_SECONDS = 3_600;
-  private static final int KEY_BYTES = 16;
-  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final String typeName;
   private final Method method;
@@ -120,13 +116,11 @@ public final class TaskMethod {
         && method.getDeclaringClass().isAssignableFrom(reference.cellClass());
   }
 
-  /** Returns a task with a new idempotency key, and without an argument. */
+  /** Returns a task without an idempotency key and an argument. */
   StoredTask.Builder createTask() {
-    byte[] key = new byte[KEY_BYTES];
-    RANDOM.nextBytes(key);
+
     return StoredTask.newBuilder()
         .setMethod(getStoredName())
-        .setIdempotencyKey(HexFormat.of().formatHex(key))
         .setMaxAttempts(limits.maxAttempts())
         .setTimeoutSeconds(limits.timeoutSeconds())
         .setMaxBackoffSeconds(limits.maxBackoffSeconds());

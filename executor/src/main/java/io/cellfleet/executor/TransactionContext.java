@@ -50,6 +50,7 @@ final class TransactionContext implements CellContext {
   private final Transaction transaction;
   private final StateAccessMeter accessMeter;
   private final RecordSources recordSources;
+  private final WorkSeeds seeds;
 
   private ExecutionResult.@Nullable Failed refusal;
   private @Nullable CallLogger logger;
@@ -66,6 +67,7 @@ final class TransactionContext implements CellContext {
     this.guard = guard;
     this.request = request;
     this.transaction = transaction;
+    seeds = new WorkSeeds(request);
     recordSources = request.getCommand() ? RecordSources.forCommand() : RecordSources.forQuery();
   }
 
@@ -247,6 +249,7 @@ final class TransactionContext implements CellContext {
         Alarm.newBuilder()
             .setName(name)
             .setDateSeconds(Alarms.roundUpToSeconds(time))
+            .setSeed(seeds.deriveAlarmSeed(name, target.getStoredName()))
             .setMethod(target.getStoredName())
             .setArgument(encodeArgument(target, argument))
             .build());
@@ -283,6 +286,7 @@ final class TransactionContext implements CellContext {
     return OutboxEntry.newBuilder()
         .setType(target.getTypeName())
         .setId(cellId)
+        .setSeed(seeds.deriveMessageSeed(target.getTypeName(), cellId, target.getStoredName()))
         .setTraceParent(request.getTraceParent())
         .setMethod(target.getStoredName())
         .setArgument(encodeArgument(target, argument));
@@ -347,7 +351,7 @@ final class TransactionContext implements CellContext {
   private DurableFutures getFutures() {
     transaction.checkWritable();
     if (futures == null) {
-      futures = new DurableFutures(request, transaction);
+      futures = new DurableFutures(request, transaction, seeds);
     }
     return futures;
   }
