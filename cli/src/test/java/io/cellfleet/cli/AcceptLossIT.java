@@ -7,10 +7,16 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import io.cellfleet.bench.fleet.LocalBucket;
+import io.cellfleet.core.proto.CellRequest;
+import io.cellfleet.core.proto.LayerRun;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.proto.StoredKeys;
 import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.keyfile.KeyEntries;
+import io.cellfleet.core.storage.keyfile.KeyEntry;
+import io.cellfleet.core.storage.keyfile.KeyFileFormat;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellId;
@@ -19,7 +25,9 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +51,8 @@ import tools.jackson.databind.json.JsonMapper;
 @Timeout(300)
 class AcceptLossIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final long FIRST_FLOOR =
+      VersionFloor.getFloor(VersionFloor.getNextFloorGeneration(1));
   private static final List<String> CELL_IDS =
       IntStream.range(0, 24).mapToObj(index -> "c" + index).toList();
 
@@ -100,6 +110,74 @@ class AcceptLossIT {
   }
 
   @Test
+  void keepsResidentCellsOfLostLayer() throws Exception {
+    OwnershipRecord record = readLeaf("c0");
+    String key = Iterables.getOnlyElement(record.getLayersList()).getKey();
+    bucket.writeObject(prefix + key, new byte[0]);
+    addNotes(List.of("c0"), "later");
+
+    assertThat(acceptLoss(List.of(key))).isEmpty();
+
+    checkCells(Map.of());
+    checkRepairedBucket();
+  }
+
+  @Test
+  void finishesInterruptedRunWithSameKeysAndReusesNoVersion() throws Exception {
+    List<String> firstIds = listCells(readLeaf("c0"));
+    String otherId = Iterables.find(CELL_IDS, id -> !firstIds.contains(id));
+    List<String> keys =
+        List.of(readLeaf("c0").getLayers(0).getKey(), readLeaf(otherId).getLayers(0).getKey());
+    fleet.stopNode("n0", Process::destroy);
+    for (String key : keys) {
+      bucket.writeObject(prefix + key, new byte[0]);
+    }
+    // This leaves what a run with both keys leaves if it ends between their shards.
+    acceptLoss(keys.subList(0, 1));
+    assertThat(fleet.runCommand("accept-loss", keys.getFirst(), keys.getLast()).exitCode()).isOne();
+    for (String key : keys) {
+      bucket.writeObject(prefix + "losses/" + key, new byte[0]);
+    }
+
+    acceptLoss(keys);
+
+    assertThat(listKeys("losses/")).isEmpty();
+    fleet.startNodes();
+    for (String id : List.of("c0", otherId)) {
+      assertThat(fleet.addNote(id, "new")).isEqualTo(200);
+      assertThat(readNotes(id).body()).doesNotContain("stored");
+      assertThat(readNotes(id).headers().firstValueAsLong("Cell-Version"))
+          .hasValue(FIRST_FLOOR + 1);
+    }
+  }
+
+  @Test
+  void keepsIntactBlocksOfLostKeyFile() throws Exception {
+    fleet.stopNode("n0", Process::destroy);
+    OwnershipRecord record = readLeaf("c0");
+    List<KeyEntry> entries = createKeyEntries(4);
+    KeyFileFormat.EncodedFile file = writeKeyFile(entries);
+    String recordKey = OwnershipStore.getKey(ShardId.of(record));
+    StoredKeys keys =
+        record.getKeys().toBuilder().addRuns(LayerRun.newBuilder().addFiles(file.file())).build();
+    bucket.writeObject(
+        prefix + recordKey,
+        Frames.encode(recordKey, record.toBuilder().setKeys(keys).build()).toByteArray());
+    assertThat(fleet.runCommand("accept-loss", file.file().getKey()).stderr())
+        .contains("is intact");
+    corruptObject(file.file().getKey());
+
+    assertThat(acceptLoss(List.of(file.file().getKey()))).isEmpty();
+
+    assertThat(readLeaf("c0").getKeys().getRunsList()).isEmpty();
+    assertThat(listInlineKeys(readLeaf("c0")))
+        .containsExactlyInAnyOrderElementsOf(
+            Iterables.concat(listInlineKeys(record), entries.subList(2, 4)));
+    fleet.startNodes();
+    checkCells(Map.of());
+  }
+
+  @Test
   void givesUpLayerOfRunningOwnerAndKeepsEveryOtherWrite() throws Exception {
     OwnershipRecord record = readLeaf("c0");
     String key = Iterables.getOnlyElement(record.getLayersList()).getKey();
@@ -107,6 +185,10 @@ class AcceptLossIT {
     assertThat(fleet.runCommand("accept-loss", key).stderr()).contains(key + " is intact");
     corruptObject(key);
     addNotes(CELL_IDS, "later");
+    // The next owner cannot load the layer's cells.
+    fleet.stopNode("n0", Process::destroy);
+    fleet.startNodes();
+    await().atMost(TIMEOUT).until(() -> readNotes("c0").body().contains("data_corrupt"));
     String incarnation = readLeaf("c0").getOwner();
 
     assertThat(acceptLoss(List.of(key, "--dry-run"))).containsOnlyKeys(lostIds);
@@ -205,6 +287,8 @@ class AcceptLossIT {
     assertThat(fleet.runCommand("accept-loss", "versions/" + key).stderr()).contains("is intact");
     assertThat(fleet.runCommand("accept-loss", key + "0").stderr()).contains("no cell depends");
     assertThat(fleet.runCommand("accept-loss", "schema").stderr()).contains("is not under");
+    List<KeyEntry> fileEntries = createKeyEntries(3);
+    writeKeyFile(fileEntries);
     corruptObject("shards/s");
     corruptObject(key);
     bucket.writeObject(prefix + "versions/shards/s", new byte[] {1});
@@ -214,8 +298,33 @@ class AcceptLossIT {
     assertThat(affected).containsOnlyKeys(listCells(record));
     assertThat(affected.values()).allMatch(cell -> cell.path("retainedVersion").asInt() == 2);
     assertThat(readLeaf("c0").getGeneration()).isGreaterThan(record.getGeneration());
+    assertThat(listInlineKeys(record)).isNotEmpty();
+    assertThat(listInlineKeys(readLeaf("c0"))).containsAll(fileEntries);
     checkCells(affected);
     checkRepairedBucket();
+  }
+
+  /** Returns entries of the cell c0, in key order. */
+  private static List<KeyEntry> createKeyEntries(int count) {
+    var cell = new CellId(CellId.computeHash("notebook", "c0"), "notebook", "c0");
+    long dateSeconds = Instant.now().getEpochSecond();
+    return IntStream.range(0, count)
+        .mapToObj(index -> CellRequest.newBuilder().setIdempotencyKey("key" + index).build())
+        .map(command -> KeyEntry.create(cell, command, dateSeconds, /* applied= */ true))
+        .sorted(Comparator.comparing(KeyEntry::key))
+        .toList();
+  }
+
+  /** Each block has two entries. */
+  private KeyFileFormat.EncodedFile writeKeyFile(List<KeyEntry> entries) throws Exception {
+    String key = KeyFileFormat.formatKey(Instant.now().getEpochSecond() + 86_400, "0".repeat(16));
+    KeyFileFormat.EncodedFile file = KeyFileFormat.encodeFile(key, entries, 2);
+    bucket.writeObject(prefix + key, file.body().toByteArray());
+    return file;
+  }
+
+  private static List<KeyEntry> listInlineKeys(OwnershipRecord record) {
+    return KeyEntries.decode(record.getKeys().getInlineEntries());
   }
 
   /** Returns the killed incarnation, whose lease has a roll-up, and of which c0 needs a record. */
@@ -274,8 +383,7 @@ class AcceptLossIT {
       long version = response.headers().firstValueAsLong("Cell-Version").orElseThrow();
       if (affected.containsKey(id)) {
         notes.subList(affected.get(id).path("retainedVersion").asInt(), notes.size()).clear();
-        assertThat(version)
-            .isGreaterThanOrEqualTo(VersionFloor.getFloor(VersionFloor.getNextFloorGeneration(1)));
+        assertThat(version).isGreaterThanOrEqualTo(FIRST_FLOOR);
       } else {
         assertThat(version).isEqualTo(notes.size());
       }

@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
     name = "accept-loss",
     description = {
       "Gives up damaged objects for good, and returns their cells to service.",
-      "Each cell gets the latest state that the bucket still has. Prints the cells that may have lost writes."
+      "Each cell gets the latest state that the bucket or its owner still has. Prints the cells that may have lost writes."
     })
 public final class AcceptLossCommand implements Runnable {
   /** One line of {@code --json}. {@code loss} is "certain" or "possible". */

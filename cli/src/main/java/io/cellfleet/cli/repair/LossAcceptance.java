@@ -2,9 +2,14 @@ package io.cellfleet.cli.repair;
 
 import static io.cellfleet.cli.repair.RepairBucket.PRIORITY;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.inspection.ShardTree;
+import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.cluster.membership.Releases;
+import io.cellfleet.core.proto.LayerFile;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.LogRecord;
@@ -16,7 +21,6 @@ import io.cellfleet.core.storage.history.HistorySettings;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.segment.LogKeys;
-import io.cellfleet.core.storage.settings.SettingsStore;
 import io.cellfleet.core.storage.state.CellSalvage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -39,12 +43,16 @@ import java.util.stream.Gatherers;
  */
 final class LossAcceptance {
   private static final Pattern SUPPORTED_KEY =
-      Pattern.compile("(layers|shards|versions)/.+|(?:records|logs|marks)/([0-9a-f]{16})[-/].+");
+      Pattern.compile(
+          "(layers|keys|shards|versions)/.+|(?:records|logs|marks)/([0-9a-f]{16})[-/].+");
 
   /** A running fleet deletes the objects that it replaces, also during a preview. */
   private static final int MAX_PREVIEW_ATTEMPTS = 5;
 
   private static final int MAX_CONCURRENT_READS = 32;
+
+  /** Until a run has finished, each of its keys has an empty object with this prefix. */
+  private static final String MARKER_PREFIX = "losses/";
 
   private final RepairBucket store;
   private final LostObjects lost;
@@ -74,6 +82,10 @@ final class LossAcceptance {
       var owners = new RecordSalvager(store, lost, /* preview= */ true, progress);
       previewShards(owners, lossHandler);
     }
+    // No cell depends on the keys of an interrupted run that it has already given up.
+    store
+        .await(() -> store.bucket().listKeys(MARKER_PREFIX, "", PRIORITY))
+        .forEach(marker -> lost.confirmKey(marker.substring(MARKER_PREFIX.length())));
     List<String> unconfirmedKeys = lost.listUnconfirmedKeys();
     if (!unconfirmedKeys.isEmpty()) {
       throw new CommandException(
@@ -84,16 +96,21 @@ final class LossAcceptance {
 
   /** Must follow {@link #previewRepair}. */
   void repairBucket(BiConsumer<ShardId, List<CellSalvage.Loss>> lossHandler) {
-    if (needsShards()
-        && HistorySettings.getHistoryId(
-                store.await(new SettingsStore(store.scope(), store.bucket())::readSettings))
-            != 0) {
+    if (needsShards() && HistorySettings.getHistoryId(store.readSettings()) != 0) {
       throw new CommandException(
           "history is on, and its feed cannot show a loss; copy what you need with 'backup --at', and then run 'history set-retention off'");
     }
+    List<String> markers = lost.listAcceptedKeys("").stream().map(MARKER_PREFIX::concat).toList();
+    store.await(() ->
+        Futures.runAll(
+            markers,
+            marker ->
+                Futures.discardResult(
+                    store.bucket().createIfAbsent(marker, ByteString.EMPTY, PRIORITY))));
     store.deleteObjects(lost.listAcceptedKeys("versions/"));
+    CellDumps dumps = requestDumps();
     var owners = new RecordSalvager(store, lost, /* preview= */ false, progress);
-    var rewriter = new ShardRewriter(store, lost, owners, /* preview= */ false, lossHandler);
+    var rewriter = new ShardRewriter(store, lost, owners, dumps, /* preview= */ false, lossHandler);
     damagedShards.forEach(rewriter::rewriteShard);
     lostRecords.forEach(rewriter::rebuildRecord);
     for (String incarnation : blockedIncarnations) {
@@ -107,6 +124,21 @@ final class LossAcceptance {
             .filter(owners::isInLostLog)
             .filter(this::isCorruptSegment)
             .toList());
+    store.deleteObjects(markers);
+  }
+
+  /** A live owner may hold the only copy of what a lost layer or ownership record contained. */
+  private CellDumps requestDumps() {
+    List<ShardId> splitShards =
+        store.await(store.ownership()::listShards).stream()
+            .filter(shard -> !shard.equals(ShardId.ROOT))
+            .map(ShardId::getParent)
+            .toList();
+    return CellDumps.requestDumps(
+        store,
+        List.copyOf(Maps.filterValues(damagedShards, key -> key.startsWith("layers/")).keySet()),
+        Sets.difference(lostRecords, Set.copyOf(splitShards)),
+        progress);
   }
 
   private boolean isCorruptSegment(String key) {
@@ -123,7 +155,7 @@ final class LossAcceptance {
     Matcher matcher = SUPPORTED_KEY.matcher(key);
     if (!matcher.matches()) {
       throw new CommandException(
-          "key=%s is not under layers/, shards/, versions/, records/, logs/ or marks/; give it as 'cellfleet doctor' prints it, and see the runbook for other objects"
+          "key=%s is not under layers/, keys/, shards/, versions/, records/, logs/ or marks/; give it as 'cellfleet doctor' prints it, and see the runbook for other objects"
               .formatted(key));
     }
     String incarnation = matcher.group(2);
@@ -178,12 +210,14 @@ final class LossAcceptance {
                             .toList()))
             .flatMap(List::stream)
             .toList();
+    var dumps = new CellDumps(store, /* currentKeys= */ Set.of());
     for (Map.Entry<ShardId, String> candidate : candidates) {
       var rewriter =
           new ShardRewriter(
               store,
               lost,
               owners,
+              dumps,
               /* preview= */ true,
               (shard, losses) -> {
                 if (damagedShards.put(shard, candidate.getValue()) == null) {
@@ -192,7 +226,7 @@ final class LossAcceptance {
               });
       retryPreview(() -> rewriter.rewriteShard(candidate.getKey(), candidate.getValue()));
     }
-    var rewriter = new ShardRewriter(store, lost, owners, /* preview= */ true, lossHandler);
+    var rewriter = new ShardRewriter(store, lost, owners, dumps, /* preview= */ true, lossHandler);
     lostRecords.forEach(shard -> retryPreview(() -> rewriter.rebuildRecord(shard)));
   }
 
@@ -232,6 +266,10 @@ final class LossAcceptance {
     }
     record.getLayersList().stream()
         .map(layer -> layer.getKey())
+        .filter(lost::isAccepted)
+        .forEach(keys::add);
+    KeySalvage.streamFiles(record)
+        .map(LayerFile::getKey)
         .filter(lost::isAccepted)
         .forEach(keys::add);
     OwnershipStore.listLogOwners(record).stream()

@@ -4,7 +4,6 @@ import static io.cellfleet.cli.repair.RepairBucket.PRIORITY;
 
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.ByteString;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.Lease;
@@ -14,7 +13,6 @@ import io.cellfleet.core.proto.LogMark;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.RollUp;
 import io.cellfleet.core.proto.Segment;
-import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.storage.bucket.CasResult;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Versioned;
@@ -179,12 +177,7 @@ final class RecordSalvager {
         .map(OwnerRecords::ofIntact)
         .orElseGet(() -> {
           LayerSalvage salvage =
-              LayerSalvage.scanObject(
-                  result.getKey(),
-                  store
-                      .findObject(result.getKey())
-                      .map(StoreResult.Found::body)
-                      .orElse(ByteString.EMPTY));
+              LayerSalvage.scanObject(result.getKey(), store.readBody(result.getKey()));
           return new OwnerRecords(
               readLayer(salvage.layer()),
               /* salvaged= */ true,

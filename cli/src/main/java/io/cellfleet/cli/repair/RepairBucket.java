@@ -2,11 +2,13 @@ package io.cellfleet.cli.repair;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.inspection.BucketConnection;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.proto.CellChange;
+import io.cellfleet.core.proto.FleetSettings;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.spi.StoreRequest;
@@ -16,7 +18,10 @@ import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.lease.LeaseStore;
+import io.cellfleet.core.storage.ownership.LayerKeys;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
+import io.cellfleet.core.storage.ownership.ShardId;
+import io.cellfleet.core.storage.settings.SettingsStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +61,22 @@ record RepairBucket(
       case StoreResult other ->
           throw new CommandException("cannot read key=%s: %s".formatted(key, other));
     };
+  }
+
+  /** Like {@link #findObject}, with no bytes for a missing object. */
+  ByteString readBody(String key) {
+    return findObject(key).map(StoreResult.Found::body).orElse(ByteString.EMPTY);
+  }
+
+  FleetSettings readSettings() {
+    return await(new SettingsStore(scope, bucket)::readSettings);
+  }
+
+  /** Returns the layers that start in {@code shard}, published or not. */
+  List<String> listLayerKeys(ShardId shard) {
+    return await(() -> bucket.listKeys(LayerKeys.getPrefix(shard), "", PRIORITY)).stream()
+        .filter(key -> LayerKeys.startsInShard(key, shard))
+        .toList();
   }
 
   Versioned<Lease> readLease(String incarnation) {

@@ -5,7 +5,6 @@ import static io.cellfleet.cli.repair.RepairBucket.PRIORITY;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.cellfleet.cli.CommandException;
-import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.base.time.ExpiryHorizon;
 import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.proto.CellChange;
@@ -20,14 +19,12 @@ import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.keyfile.KeyFileStore;
-import io.cellfleet.core.storage.keyfile.KeyRetention;
 import io.cellfleet.core.storage.layer.CheckpointWriter;
 import io.cellfleet.core.storage.layer.LogRecords;
 import io.cellfleet.core.storage.ownership.LayerKeys;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.ownership.ShardOwner;
-import io.cellfleet.core.storage.settings.SettingsStore;
 import io.cellfleet.core.storage.state.CellSalvage;
 import io.cellfleet.core.storage.state.VersionFloor;
 import java.time.Duration;
@@ -50,6 +47,7 @@ record ShardRewriter(
     RepairBucket store,
     LostObjects lost,
     RecordSalvager owners,
+    CellDumps dumps,
     boolean preview,
     BiConsumer<ShardId, List<CellSalvage.Loss>> lossHandler) {
   /** Exceeds the generations of a lost record that have left no layer, mark or log record. */
@@ -74,7 +72,7 @@ record ShardRewriter(
       rewriteShard(shard, key);
       return;
     }
-    salvage.addRecordContent(record);
+    salvage.addRecordContent(record, dumps);
     // The successor has records of the next generation only if the handoff was committed.
     OwnershipRecord generation = record;
     for (OwnerRecords log : logs) {
@@ -84,8 +82,16 @@ record ShardRewriter(
     OwnershipRecord.Builder released =
         release(record)
             .setGeneration(VersionFloor.getNextFloorGeneration(generation.getGeneration()));
+    var keys = new KeySalvage(store, lost);
+    List<String> lostKeyFiles = keys.listLostFiles(record);
+    if (!preview) {
+      keys.replaceFiles(released, lostKeyFiles);
+    }
     List<CellSalvage.Loss> losses = writeCells(salvage, released.clearLostKey().clearLayers());
-    if (preview && !salvage.isDamaged() && record.getLostKey().isEmpty()) {
+    if (preview
+        && !salvage.isDamaged()
+        && lostKeyFiles.isEmpty()
+        && record.getLostKey().isEmpty()) {
       return;
     }
     lossHandler.accept(shard, losses);
@@ -104,17 +110,13 @@ record ShardRewriter(
     }
     List<LogRecord> logged =
         countChildren(shard) == 2 ? List.of() : readRecordsOfAllIncarnations(shard);
-    List<String> layerKeys =
-        store
-            .await(() -> store.bucket().listKeys(LayerKeys.getPrefix(shard), "", PRIORITY))
-            .stream()
-            .filter(layerKey -> LayerKeys.startsInShard(layerKey, shard))
-            .toList();
+    List<String> layerKeys = store.listLayerKeys(shard);
+    VersionMark mark = readMark(key);
     long generation =
         LongStream.concat(
                 logged.stream().mapToLong(LogRecord::getGeneration),
                 layerKeys.stream().mapToLong(LayerKeys::parseGeneration))
-            .reduce(readMarkedGeneration(key), Math::max);
+            .reduce(mark.getGeneration(), Math::max);
     OwnershipRecord.Builder record =
         OwnershipRecord.newBuilder()
             .setShard(shard.bits())
@@ -128,6 +130,11 @@ record ShardRewriter(
     } else {
       var salvage = new ShardSalvage(store, lost, shard);
       salvage.addCandidates(layerKeys, logged);
+      if (!preview) {
+        var keys = new KeySalvage(store, lost);
+        keys.addAllFiles(record);
+        keys.addEntries(record, mark.getInlineKeyEntries());
+      }
       losses = writeCells(salvage, record);
     }
     lossHandler.accept(shard, losses);
@@ -172,14 +179,14 @@ record ShardRewriter(
         .count();
   }
 
-  private long readMarkedGeneration(String recordKey) {
+  private VersionMark readMark(String recordKey) {
     try {
       return store
           .await(() -> store.bucket().find("versions/" + recordKey, VersionMark.parser(), PRIORITY))
-          .map(mark -> mark.value().getGeneration())
-          .orElse(0L);
+          .map(Versioned::value)
+          .orElse(VersionMark.getDefaultInstance());
     } catch (CorruptObjectException _) {
-      return 0;
+      return VersionMark.getDefaultInstance();
     }
   }
 
@@ -236,31 +243,10 @@ record ShardRewriter(
         });
     if (!preview) {
       record.addAllLayers(store.await(() -> writer.finishRun(List.of())));
-      addKeyEntries(record, ByteString.copyFrom(keyEntries));
+      // A command whose change is discarded keeps its key, so that a repeat does not run it again.
+      new KeySalvage(store, lost).addEntries(record, ByteString.copyFrom(keyEntries));
     }
     return losses;
-  }
-
-  /** A command whose change is discarded keeps its key, so that a repeat does not run it again. */
-  private void addKeyEntries(OwnershipRecord.Builder record, ByteString entries) {
-    if (entries.isEmpty()) {
-      return;
-    }
-    var keys = new KeyFileStore(store.scope(), store.bucket(), Tuning.DEFAULT.blockBytes());
-    Duration retention =
-        SettingsStore.getKeyRetention(
-            store.await(new SettingsStore(store.scope(), store.bucket())::readSettings));
-    record.setKeys(
-        store
-            .await(() ->
-                keys.addEntries(
-                    record.getKeys(),
-                    entries,
-                    new ShardId(record.getShard()),
-                    new KeyRetention(retention.toSeconds(), 0),
-                    keys.getMaxTransferEntryCount(),
-                    PRIORITY))
-            .keys());
   }
 
   private static OwnershipRecord requireApplied(CasResult<OwnershipRecord> result) {

@@ -6,13 +6,11 @@ import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
-import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecord;
-import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.storage.layer.LayerSalvage;
 import io.cellfleet.core.storage.layer.Layers;
 import io.cellfleet.core.storage.layer.LogRecords;
@@ -22,7 +20,9 @@ import io.cellfleet.core.storage.reader.StoredContent;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellSalvage;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -37,6 +37,12 @@ final class ShardSalvage {
   private sealed interface Source {}
 
   private record StoredLayer(Layer layer) implements Source {}
+
+  /** A dump of resident cells that has every change of the lost layers. */
+  private record CurrentDump(Layer layer) implements Source {}
+
+  /** Like {@link Gap}, for the blocks that a layer has lost. */
+  private record LayerGap(RangeSet<Long> hashes) implements Source {}
 
   private record Change(LogRecord record) implements Source {}
 
@@ -66,13 +72,21 @@ final class ShardSalvage {
     return damaged;
   }
 
-  void addRecordContent(OwnershipRecord record) {
+  /** Adds first the dumps of the record's owners. They contain their cells' older changes. */
+  void addRecordContent(OwnershipRecord record, CellDumps dumps) {
+    for (String key : dumps.listKeys(record)) {
+      Layer dump = scanLayer(key).layer();
+      layers.add(dump);
+      sources.add(
+          dumps.currentKeys().contains(key) ? new CurrentDump(dump) : new StoredLayer(dump));
+    }
     for (Layer layer : record.getLayersList()) {
       if (!lost.isAccepted(layer.getKey()) || isIntact(layer)) {
         addLayer(layer);
       } else {
         LayerSalvage salvage = scanLayer(layer.getKey());
-        addGap(salvage.findLostHashes(layer));
+        damaged = true;
+        sources.add(new LayerGap(salvage.findLostHashes(layer)));
         addLayer(salvage.layer());
       }
     }
@@ -130,12 +144,16 @@ final class ShardSalvage {
       switch (source) {
         case StoredLayer _ ->
             storedRecords.next().forEach(stored -> cells.addChange(stored.getChange()));
-        case Gap(RangeSet<Long> hashes) -> cells.addGap(hashes);
+        case CurrentDump _ ->
+            storedRecords.next().forEach(stored -> cells.addDumpedState(stored.getChange()));
+        case LayerGap(RangeSet<Long> hashes) -> cells.addGap(hashes, cells.dumpedCells);
+        case Gap(RangeSet<Long> hashes) -> cells.addGap(hashes, Set.of());
         case Change(LogRecord record) when range.contains(LogRecords.getHash(record)) -> {
           List<CellChange> changes = resolveChange(record);
           if (changes.isEmpty()) {
             damaged = true;
-            cells.addGap(ImmutableRangeSet.of(Layers.toRange(LogRecords.getHash(record))));
+            cells.addGap(
+                ImmutableRangeSet.of(Layers.toRange(LogRecords.getHash(record))), Set.of());
           }
           changes.forEach(cells::addChange);
           laterChanges.addAll(changes);
@@ -161,8 +179,7 @@ final class ShardSalvage {
   }
 
   private LayerSalvage scanLayer(String key) {
-    return LayerSalvage.scanObject(
-        key, store.findObject(key).map(StoreResult.Found::body).orElse(ByteString.EMPTY));
+    return LayerSalvage.scanObject(key, store.readBody(key));
   }
 
   private void addLayer(Layer layer) {
@@ -186,6 +203,7 @@ final class ShardSalvage {
 
   private final class RangeCells {
     private final SortedMap<CellId, CellSalvage> cells = new TreeMap<>();
+    private final Set<CellId> dumpedCells = new HashSet<>();
     private final List<CellChange> unorderedChanges = new ArrayList<>();
 
     void addChange(CellChange change) {
@@ -196,9 +214,14 @@ final class ShardSalvage {
       }
     }
 
-    void addGap(RangeSet<Long> hashes) {
+    void addDumpedState(CellChange state) {
+      dumpedCells.add(CellId.of(state));
+      addChange(state);
+    }
+
+    void addGap(RangeSet<Long> hashes, Set<CellId> completeCells) {
       cells.forEach((id, cell) -> {
-        if (hashes.contains(id.hash())) {
+        if (hashes.contains(id.hash()) && !completeCells.contains(id)) {
           cell.addGap();
         }
       });

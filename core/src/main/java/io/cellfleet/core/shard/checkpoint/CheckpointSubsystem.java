@@ -74,6 +74,11 @@ public final class CheckpointSubsystem {
     var verifier = new DamagedLayerVerifier(shards, layers, memory);
     var preloader = new IndexPreloader(layers, storage.indexes, shards, compactor, memory);
 
+    var dumper =
+        new ResidentCellDumper(
+            scope, layers, shards, commitLog, cluster.barrier, memory, storage.settings);
+    storage.settings.addListener(dumper::dumpRequestedShards);
+
     indexExchange = new IndexExchange(scope, storage.indexes, cluster.peers);
     context
         .registry()

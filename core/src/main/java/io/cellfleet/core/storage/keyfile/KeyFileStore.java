@@ -98,16 +98,17 @@ public final class KeyFileStore {
                             Optional.of(written))));
   }
 
+  /** Returns those of the encoded {@code entries} that belong to {@code shard}, in key order. */
+  public static ByteString selectEntries(ByteString entries, ShardId shard) {
+    return KeyEntries.encode(
+        KeyEntries.sortEntries(
+            KeyEntries.decode(entries), shard, new KeyRetention(0, /* pastDateSeconds= */ 0)));
+  }
+
   /** Returns the part of {@code keys} for {@code child}. All of its files are marked as shared. */
   public static StoredKeys.Builder selectChild(StoredKeys keys, ShardId parent, ShardId child) {
     StoredKeys.Builder selected =
-        StoredKeys.newBuilder()
-            .setInlineEntries(
-                KeyEntries.encode(
-                    KeyEntries.sortEntries(
-                        KeyEntries.decode(keys.getInlineEntries()),
-                        child,
-                        new KeyRetention(0, /* pastDateSeconds= */ 0))));
+        StoredKeys.newBuilder().setInlineEntries(selectEntries(keys.getInlineEntries(), child));
     for (LayerRun run : keys.getRunsList()) {
       List<LayerFile> files =
           run.getFilesList().stream()

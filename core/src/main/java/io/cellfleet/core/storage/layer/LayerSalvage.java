@@ -10,8 +10,7 @@ import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.RecordBlock;
-import io.cellfleet.core.storage.bucket.CorruptObjectException;
-import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.bucket.FrameScanner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,14 +26,14 @@ public record LayerSalvage(Layer layer) {
   private record Block(BlockHandle handle, boolean continued) {}
 
   public static LayerSalvage scanObject(String key, ByteString body) {
-    List<Integer> offsets = findFrameOffsets(body);
+    List<Block> blocks =
+        FrameScanner.streamFrames(key, body, RecordBlock.parser())
+            .flatMap(frame ->
+                describeBlock(frame.message(), frame.startOffset(), frame.endOffset()).stream())
+            .toList();
     Layer.Builder layer = Layer.newBuilder().setKey(key);
     List<BlockHandle> pages = new ArrayList<>();
-    for (int index = 0; index < offsets.size() - 1; index++) {
-      Block block = findBlock(key, body, offsets.subList(index, offsets.size())).orElse(null);
-      if (block == null) {
-        continue;
-      }
+    for (Block block : blocks) {
       BlockHandle handle = block.handle();
       if (handle.getPageStartKey().isEmpty()) {
         pages.clear();
@@ -71,43 +70,6 @@ public record LayerSalvage(Layer layer) {
 
   private static long getEndOffset(BlockHandle block) {
     return block.getOffset() + block.getLength();
-  }
-
-  /**
-   * Returns each offset at which a frame may begin or end. Cell data can contain false ones. If a
-   * header is damaged, the end of the previous frame is unknown, so that is lost too.
-   */
-  private static List<Integer> findFrameOffsets(ByteString body) {
-    List<Integer> offsets = new ArrayList<>();
-    for (int offset = 0; offset < body.size(); offset++) {
-      byte first = body.byteAt(offset);
-      if ((first == 'C' || first == 'R') && Frames.hasHeader(body.substring(offset))) {
-        offsets.add(offset);
-        offset += countMarkerBytes(body, offset);
-      }
-    }
-    offsets.add(body.size());
-    return offsets;
-  }
-
-  private static int countMarkerBytes(ByteString body, int offset) {
-    return body.substring(offset).startsWith(Frames.REFERENCE_MARKER)
-        ? Frames.REFERENCE_MARKER.size()
-        : 0;
-  }
-
-  /** Returns the block that begins at the first of {@code offsets} and ends at another. */
-  private static Optional<Block> findBlock(String key, ByteString body, List<Integer> offsets) {
-    int start = offsets.getFirst();
-    for (int end : offsets.subList(1, offsets.size())) {
-      try {
-        ByteString frame = body.substring(start + countMarkerBytes(body, start), end);
-        return describeBlock(Frames.decode(key, frame, RecordBlock.parser()), start, end);
-      } catch (CorruptObjectException _) {
-        // The frame is damaged, or ends at a later offset.
-      }
-    }
-    return Optional.empty();
   }
 
   /** Returns nothing for the index of a cell file, which may parse as records without content. */

@@ -9,6 +9,8 @@ import io.cellfleet.core.storage.bucket.CasResult;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.bucket.Versioned;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -47,6 +49,14 @@ public record SettingsStore(TaskScope scope, Bucket bucket) {
         : Optional.of(
             "This bucket is a copy of %s, so its tasks are paused until `cellfleet tasks resume`"
                 .formatted(settings.getTaskBucket()));
+  }
+
+  /** Removes {@code shards} from {@code dump_shards}, and returns {@code settings}. */
+  public static FleetSettings.Builder removeDumpShards(
+      FleetSettings.Builder settings, Collection<Long> shards) {
+    List<Long> remaining =
+        settings.getDumpShardsList().stream().filter(shard -> !shards.contains(shard)).toList();
+    return settings.clearDumpShards().addAllDumpShards(remaining);
   }
 
   public CompletableFuture<FleetSettings> readSettings() {

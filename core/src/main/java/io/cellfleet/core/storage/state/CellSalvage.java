@@ -65,6 +65,11 @@ public final class CellSalvage {
       }
     } else if (change.getPreviousVersion() == version || change.getVersion() > version) {
       mayLackChange = false;
+      if (change.getPreviousVersion() == 0 && version > 0) {
+        // A whole state has no deletions, so it must replace an older one.
+        chain.clear();
+        version = 0;
+      }
       appendChange(change);
     }
   }

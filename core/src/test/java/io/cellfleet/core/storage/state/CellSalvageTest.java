@@ -71,6 +71,15 @@ class CellSalvageTest {
     assertState(8, "8");
   }
 
+  @Test
+  void replacesDumpedStateByLaterWholeState() {
+    salvage.addChange(buildWrite(0, 2));
+    salvage.addChange(buildChange(0, 5, KEY.concat(KEY), ByteString.EMPTY));
+
+    assertThat(buildState().version()).isEqualTo(5);
+    assertThat(buildState().data().get(KEY)).isNull();
+  }
+
   private void assertState(long version, String value) {
     assertThat(buildState().version()).isEqualTo(version);
     assertThat(buildState().data().get(KEY)).isEqualTo(ByteString.copyFromUtf8(value));
