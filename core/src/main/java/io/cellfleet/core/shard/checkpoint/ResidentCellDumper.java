@@ -112,7 +112,7 @@ final class ResidentCellDumper {
         .compute(() -> batch.stream().map(cell -> cell.getValue().toChange(cell.getKey())).toList())
         .thenCompose((List<CellChange> changes) ->
             layers.writeCheckpoint(
-                shard.getRecord().value(),
+                shard.getRecord(),
                 VersionFloor.getDumpGeneration(shard.getGeneration()),
                 changes,
                 Priority.CHECKPOINT));
