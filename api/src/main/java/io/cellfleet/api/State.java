@@ -8,8 +8,9 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Declares a state of a {@link Cell} class that only reflection opens, which the scan of the
- * bytecode cannot find. The state is then checked at start-up like any other.
+ * Declares a state of a {@link Cell} class whose name the scan of the bytecode cannot find, because
+ * reflection opens it, or because the name is neither a literal nor a concatenation. The state is
+ * then checked at start-up like any other.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

@@ -31,9 +31,9 @@ import java.util.stream.Stream;
  * @param methods all methods by their Java names, in name order
  * @param storedMethods the commands and handlers by the names that alarms and messages store
  * @param tasks the tasks by their stored names
- * @param states the state that calls from the class can open, or that {@code @State} declares
+ * @param states the state that calls from the class can open
  * @param indirectStates the state that its decoded values and method references can open too
- * @param scannedStates both of those
+ * @param scannedStates both of those, and the state that {@code @State} declares
  * @param triggerTargets the methods of any cell type that its alarms and messages can call
  */
 record CellType(
@@ -55,11 +55,12 @@ record CellType(
       MethodHandle constructor = findConstructor(cellClass);
       var scanner = new StateScanner(cellClass, classFiles);
       List<StateDeclaration> states =
-          Stream.concat(
-                  scanner.findStates().stream(), StateDeclaration.listAnnotated(cellClass).stream())
+          scanner.findStates().stream()
               .filter(state -> !state.conditional() || isValidState(state))
               .toList();
+      List<StateDeclaration> annotatedStates = StateDeclaration.listAnnotated(cellClass);
       states.forEach(CellType::checkState);
+      annotatedStates.forEach(CellType::checkState);
       checkStaticFields(cellClass);
       Map<String, CellMethod> methods = findMethods(name, cellClass, constructor);
       // The methods of a decoded type need not be called, so an invalid state there is no error.
@@ -79,7 +80,10 @@ record CellType(
           TaskMethod.findTasks(name, cellClass, storedMethods.keySet()),
           states,
           indirectStates,
-          new ScannedStates(name, Stream.concat(states.stream(), indirectStates.stream()).toList()),
+          new ScannedStates(
+              name,
+              Stream.concat(states.stream(), indirectStates.stream()).toList(),
+              annotatedStates),
           scanner.getTriggerTargets());
     } catch (IllegalArgumentException e) {
       throw new ApplicationLoadException(

@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
  * Enforces the schema when cell code opens a state.
  *
  * <p>Invariant: a state is opened only with a class that the bucket's schema has accepted. The
- * scanned classes were accepted at start-up. The first call that opens any other is aborted, and
- * runs again once that class has been checked and recorded.
+ * scanned classes were accepted at start-up. The first call that opens any other, or a name that
+ * the scan could not tell, is aborted, and runs again once that has been checked and recorded.
  *
  * <p>Workers call {@link #checkState} and the getters. The event loop owns the rest.
  */
@@ -155,7 +155,7 @@ public final class SchemaGuard {
 
   private boolean acceptClass(StoredClass opened, AcceptedSchema schema) {
     storedMembers = new StoredMembers(schema.declared(), schema.recorded());
-    String path = ClassHistory.limitStateCount(schema.recorded(), opened).getPath();
+    String path = ClassHistory.getAcceptedPath(schema, opened);
     verdicts.put(new ClassKey(path, opened.getName()), new Verdict.Accepted(path));
     return true;
   }

@@ -5,18 +5,22 @@ import io.cellfleet.core.storage.schema.SchemaPaths;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Looks up the states that the scan of one cell type has found. Immutable. */
+/** Looks up the states of one cell type whose names the scan or an annotation gives. Immutable. */
 public final class ScannedStates {
   private record Entry(@Nullable Class<?> keyType, Predicate<String> nameMatcher, String path) {}
 
   /** Literal names precede patterns. */
   private final ImmutableListMultimap<Class<?>, Entry> entriesByValueType;
 
-  public ScannedStates(String cellType, List<StateDeclaration> states) {
+  public ScannedStates(
+      String cellType, List<StateDeclaration> scanned, List<StateDeclaration> annotated) {
     entriesByValueType =
-        states.stream()
+        Stream.concat(
+                scanned.stream().filter(state -> !SchemaPaths.isUnknownName(state.name())),
+                annotated.stream())
             .sorted(Comparator.comparing(StateDeclaration::hasComputedName))
             .collect(
                 ImmutableListMultimap.toImmutableListMultimap(

@@ -35,13 +35,20 @@ public final class SchemaBuilder {
   private final SetMultimap<Class<?>, String> handlerPathsByResultType =
       MultimapBuilder.hashKeys().treeSetValues().build();
 
-  /** Adds a cell type, and the state that its code can open. */
+  private final Set<String> unconfirmedPaths = new TreeSet<>();
+
+  /** Adds a cell type, the {@code states} that its code can open, and those of its annotations. */
   public void addCellType(String typeName, Class<?> cellClass, List<StateDeclaration> states) {
     addMember(createMember(typeName, SchemaMember.Kind.CELL_TYPE));
     states.forEach(state -> addState(typeName, state, StoredClass.Origin.DIRECT_SCAN));
     for (StateDeclaration state : StateDeclaration.listAnnotated(cellClass)) {
+      addState(typeName, state, StoredClass.Origin.DIRECT_SCAN);
+      String path = state.formatPath(typeName);
+      if (states.stream().noneMatch(scanned -> scanned.formatPath(typeName).equals(path))) {
+        unconfirmedPaths.add(path);
+      }
       classesByPathAndName
-          .row(state.formatPath(typeName))
+          .row(path)
           .computeIfPresent(
               state.valueType().getName(),
               (_, layout) -> layout.toBuilder().setAnnotated(true).build());
@@ -58,7 +65,8 @@ public final class SchemaBuilder {
     StoredClass layout = StoredClasses.describeState(path, state.valueType(), origin);
     classesByPathAndName.row(path).putIfAbsent(layout.getName(), layout);
     for (SchemaMember member : layout.getMembersList()) {
-      // Under a computed name, a new component may belong to a new state.
+      // Under a computed name, a new component may belong to a new state, so only each class's
+      // layout has the required ones.
       addMember(
           member.toBuilder()
               .setPath(path + member.getPath())
@@ -125,6 +133,7 @@ public final class SchemaBuilder {
         .addAllMembers(members.values())
         .addAllClasses(classesByPathAndName.values())
         .addAllReplacedPaths(replacedPaths)
+        .addAllUnconfirmedPaths(unconfirmedPaths)
         .addAllMethods(methods.values().stream().map(this::addHandlers).toList())
         .build();
   }

@@ -26,28 +26,44 @@ record AddedStateCheck(List<StoredClass> recordedClasses, ApplicationSchema sche
         recordedClasses.stream()
             .filter(previous -> isUndeclared(previous) && maySucceed(previous, added))
             .map(previous -> describeUndeclaredState(previous, added));
-    // An annotation stays valid if only the name in the code changes.
-    Stream<String> annotationProblems =
-        schema.getClassesList().stream()
-            .filter(previous ->
-                previous.getAnnotated()
-                    && ClassHistory.isUnscanned(added)
-                    && maySucceed(previous, added))
-            .map(previous -> describeAnnotatedState(previous, added));
-    return Stream.concat(undeclaredProblems, annotationProblems).toList();
+    return Stream.concat(undeclaredProblems, listAnnotationProblems(added).stream()).toList();
+  }
+
+  /**
+   * Describes the annotated states for which {@code added} may be another name. An annotation stays
+   * valid if only the name in the code changes, so it shows nothing unless the scan confirms it.
+   */
+  List<String> listAnnotationProblems(StoredClass added) {
+    if (added.getAnnotated() || NameHistory.hasUnknownName(added)) {
+      return List.of();
+    }
+    return schema.getClassesList().stream()
+        .filter(previous ->
+            schema.getUnconfirmedPathsList().contains(previous.getPath())
+                && isRecorded(previous)
+                && maySucceed(previous, added))
+        .map(previous -> describeAnnotatedState(previous, added))
+        .toList();
+  }
+
+  private boolean isRecorded(StoredClass state) {
+    return recordedClasses.stream().anyMatch(entry -> entry.getPath().equals(state.getPath()));
+  }
+
+  /** Returns the paths and patterns of the states whose names the scan or {@code @State} gives. */
+  static Stream<String> listNamedPaths(ApplicationSchema schema) {
+    return schema.getClassesList().stream()
+        .filter(entry -> !ClassHistory.isUnscanned(entry) && !NameHistory.hasUnknownName(entry))
+        .map(StoredClass::getPath);
   }
 
   /** Returns whether only another version is known to open the state of {@code recorded}. */
   private boolean isUndeclared(StoredClass recorded) {
-    Stream<String> declaredPaths =
-        schema.getClassesList().stream()
-            .filter(declared -> !ClassHistory.isUnscanned(declared))
-            .map(StoredClass::getPath);
     return ClassHistory.isUnscanned(recorded)
         && recordedClasses.stream()
             .filter(entry -> entry.getPath().equals(recorded.getPath()))
             .noneMatch(entry -> entry.getAppVersion().equals(schema.getAppVersion()))
-        && Stream.concat(declaredPaths, schema.getReplacedPathsList().stream())
+        && Stream.concat(listNamedPaths(schema), schema.getReplacedPathsList().stream())
             .noneMatch(path -> SchemaPaths.createMatcher(path).test(recorded.getPath()));
   }
 
@@ -73,7 +89,7 @@ record AddedStateCheck(List<StoredClass> recordedClasses, ApplicationSchema sche
         .formatted(added.getPath(), previous.getPath(), formatAnnotation(added));
   }
 
-  private static String formatAnnotation(StoredClass state) {
+  static String formatAnnotation(StoredClass state) {
     return "@State(name = \"%s\", %stype = %s.class)"
         .formatted(
             getStateName(state.getPath()),

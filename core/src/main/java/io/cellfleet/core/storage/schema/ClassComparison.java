@@ -86,10 +86,27 @@ final class ClassComparison {
     }
     List<String> problems =
         predecessors.stream()
+            .map(recorded -> relaxRequiredComponents(recorded, predecessors))
             .filter(recorded -> !mayReplace(declared, recorded))
             .flatMap(recorded -> new LayoutComparison(recorded, declared).listProblems().stream())
             .toList();
     return problems.isEmpty() && namesakes.isEmpty() ? listAdditionProblems(declared) : problems;
+  }
+
+  /** A component that a layout in {@code predecessors} has made {@code Optional} may be removed. */
+  private static StoredClass relaxRequiredComponents(
+      StoredClass recorded, List<StoredClass> predecessors) {
+    StoredClass.Builder relaxed = recorded.toBuilder();
+    for (SchemaMember.Builder member : relaxed.getMembersBuilderList()) {
+      if (predecessors.stream()
+          .flatMap(other -> other.getMembersList().stream())
+          .anyMatch(other ->
+              other.getPath().equals(member.getPath())
+                  && SchemaTypes.hasOptional(other.getTypesList()))) {
+        member.clearRequired();
+      }
+    }
+    return relaxed.build();
   }
 
   private List<String> listAdditionProblems(StoredClass added) {

@@ -48,10 +48,23 @@ public final class ClassHistory {
   }
 
   /**
+   * Returns the path of the states that {@link #addOpenedClass} has accepted with {@code opened}.
+   * It has a wildcard if further names are not recorded.
+   */
+  public static String getAcceptedPath(AcceptedSchema accepted, StoredClass opened) {
+    if (!NameHistory.isScannedClass(accepted.declared(), opened)) {
+      return limitStateCount(accepted.recorded(), opened).getPath();
+    }
+    return NameHistory.containsName(accepted.recorded(), opened)
+        ? opened.getPath()
+        : SchemaPaths.replaceStateName(opened.getPath());
+  }
+
+  /**
    * Returns {@code opened}, with a wildcard for its state's name if that is new and its cell type
    * already has {@link #MAX_UNSCANNED_STATE_COUNT} unscanned states.
    */
-  public static StoredClass limitStateCount(RecordedSchema recorded, StoredClass opened) {
+  private static StoredClass limitStateCount(RecordedSchema recorded, StoredClass opened) {
     String cellType = SchemaPaths.getCellType(opened.getPath());
     long stateCount =
         recorded.getClassesList().stream()
@@ -68,13 +81,17 @@ public final class ClassHistory {
   }
 
   /**
-   * Adds the class {@code opened}, which the scan has missed, to both schemas.
+   * Adds the class {@code opened}, which the scan has missed, to both schemas. If it has missed
+   * only the name, that is recorded.
    *
    * @param schema that of the running version, with its {@link #listUnscannedClasses}
    * @throws IncompatibleSchemaException if the state must not be opened with that class
    */
   public static AcceptedSchema addOpenedClass(
       RecordedSchema recorded, ApplicationSchema schema, StoredClass opened) {
+    if (NameHistory.isScannedClass(schema, opened)) {
+      return new AcceptedSchema(schema, NameHistory.addName(recorded, schema, opened));
+    }
     StoredClass limited = limitStateCount(recorded, opened);
     Predicate<StoredClass> isOpened = entry -> clearLayout(entry).equals(clearLayout(limited));
     ApplicationSchema declared =

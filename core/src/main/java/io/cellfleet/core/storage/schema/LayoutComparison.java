@@ -42,10 +42,16 @@ final class LayoutComparison {
       }
     }
     problems.addAll(listReorderings());
-    // SchemaComparison checks the types and required components of directly scanned classes.
-    if (earlier.getOrigin() != StoredClass.Origin.DIRECT_SCAN
-        || later.getOrigin() != StoredClass.Origin.DIRECT_SCAN) {
-      problems.addAll(listTypeProblems());
+    // SchemaComparison checks the types of directly scanned classes. It also checks their required
+    // components, except under a computed name, where each class may have states of its own.
+    boolean scanned =
+        earlier.getOrigin() == StoredClass.Origin.DIRECT_SCAN
+            && later.getOrigin() == StoredClass.Origin.DIRECT_SCAN;
+    if (!scanned) {
+      problems.addAll(listTypeChanges());
+    }
+    if (!scanned || later.getPath().contains(SchemaPaths.WILDCARD)) {
+      problems.addAll(listRequiredChanges());
     }
     return problems;
   }
@@ -129,13 +135,21 @@ final class LayoutComparison {
     return Optional.empty();
   }
 
-  private List<String> listTypeProblems() {
+  private List<String> listTypeChanges() {
     List<String> problems = new ArrayList<>();
     for (SchemaMember member : later.getMembersList()) {
       SchemaMember previous = earlierMembers.get(member.getPath());
       if (previous != null) {
         SchemaComparison.findTypeChange(previous, resolvePath(member)).ifPresent(problems::add);
-      } else if (member.getRequired() && isMissingIn(earlierMembers, member)) {
+      }
+    }
+    return problems;
+  }
+
+  private List<String> listRequiredChanges() {
+    List<String> problems = new ArrayList<>();
+    for (SchemaMember member : later.getMembersList()) {
+      if (member.getRequired() && isMissingIn(earlierMembers, member)) {
         problems.add(SchemaComparison.describeRequiredAddition(resolvePath(member)));
       }
     }

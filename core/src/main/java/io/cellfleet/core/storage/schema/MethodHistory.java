@@ -24,16 +24,17 @@ final class MethodHistory {
   /**
    * Returns {@code recorded} with the methods of {@code schema}.
    *
-   * @param hasRun whether the fingerprint of the version's members was recorded before
+   * @param ranOnEarlierRelease whether the version was accepted without its methods
    * @throws IncompatibleSchemaException if that version must not run
    */
   static RecordedSchema addVersion(
-      RecordedSchema recorded, ApplicationSchema schema, boolean hasRun, SchemaComparison members) {
+      RecordedSchema recorded,
+      ApplicationSchema schema,
+      boolean ranOnEarlierRelease,
+      SchemaComparison members) {
     long fingerprint = SchemaHistory.computeFingerprint(schema);
     long methodFingerprint = computeMethodFingerprint(fingerprint, schema);
     boolean newMethods = !recorded.getMethodFingerprintsList().contains(methodFingerprint);
-    boolean ranOnEarlierRelease =
-        hasRun && !recorded.getFingerprintsWithMethodsList().contains(fingerprint);
     boolean newVersion = newMethods && !ranOnEarlierRelease;
     var comparison = new MethodComparison(recorded, schema, members);
     if (newVersion && !schema.getUnchecked()) {

@@ -49,13 +49,17 @@ public final class SchemaHistory {
         throw new IncompatibleSchemaException(problems);
       }
     }
-    RecordedSchema withMethods =
-        MethodHistory.addVersion(recorded, schema, /* hasRun= */ !newVersion, comparison);
-    RecordedSchema withClasses =
-        ClassHistory.addVersion(
-            withMethods, schema, /* hasRun= */ !newVersion, comparison::isStored);
+    // Only the first version with these members counts, because a later one may differ otherwise.
+    boolean ranOnEarlierRelease =
+        !newVersion
+            && !recorded.getFingerprintsWithMethodsList().contains(computeFingerprint(schema));
+    RecordedSchema updated =
+        MethodHistory.addVersion(recorded, schema, ranOnEarlierRelease, comparison);
+    updated =
+        ClassHistory.addVersion(updated, schema, /* hasRun= */ !newVersion, comparison::isStored);
+    updated = NameHistory.addVersion(updated, schema, ranOnEarlierRelease);
     return addMembers(
-        addNonOptionalPaths(withClasses, comparison.listNonOptionalPaths().toList()),
+        addNonOptionalPaths(updated, comparison.listNonOptionalPaths().toList()),
         schema,
         comparison.mergeMembers(newVersion).toList());
   }

@@ -35,6 +35,10 @@ public record SchemaImport(SchemaStore store, BooleanSupplier hasMixedAppVersion
         .clearClasses()
         .addAllClasses(
             Iterables.filter(backup.getClassesList(), entry -> pathFilter.test(entry.getPath())))
+        .clearOpenedNames()
+        .addAllOpenedNames(
+            Iterables.filter(
+                backup.getOpenedNamesList(), entry -> pathFilter.test(entry.getPath())))
         .clearMethods()
         .addAllMethods(
             Iterables.filter(backup.getMethodsList(), entry -> pathFilter.test(entry.getPath())))

@@ -52,6 +52,11 @@ public final class SchemaPaths {
     return statePath.substring(statePath.indexOf('.') + 1).split("\\[", 2)[0];
   }
 
+  /** Returns whether the pattern {@code stateName} has only computed parts and separators. */
+  public static boolean isUnknownName(String stateName) {
+    return stateName.contains(WILDCARD) && stateName.chars().noneMatch(Character::isLetterOrDigit);
+  }
+
   /** Returns {@code String} for {@code cart.lines[String]}, and nothing for a value. */
   static Optional<String> getKeyType(String statePath) {
     int index = statePath.indexOf('[');

@@ -1,0 +1,180 @@
+package io.cellfleet.core.storage.schema;
+
+import static io.cellfleet.core.storage.schema.SchemaPaths.createMatcher;
+
+import com.google.common.collect.Iterables;
+import io.cellfleet.core.proto.ApplicationSchema;
+import io.cellfleet.core.proto.NamingVersion;
+import io.cellfleet.core.proto.OpenedName;
+import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.proto.StoredClass;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Protects the states whose class the scan finds, but whose name it cannot tell, as pure functions.
+ *
+ * <p>Invariant: such a name is recorded before it is opened, up to {@link #MAX_NAME_COUNT} for each
+ * class. A later version that still computes names starts only if it declares the recorded ones,
+ * and opens no undeclared name that could stand for a declared one.
+ */
+final class NameHistory {
+  static final int MAX_NAME_COUNT = 64;
+  private static final int MAX_VERSION_COUNT = 1_000;
+
+  private NameHistory() {}
+
+  /**
+   * Returns {@code recorded} with the version {@code schema}.
+   *
+   * @throws IncompatibleSchemaException if that version must not run
+   */
+  static RecordedSchema addVersion(
+      RecordedSchema recorded, ApplicationSchema schema, boolean ranOnEarlierRelease) {
+    if (findVersion(recorded, schema).isPresent()
+        || schema.getClassesList().stream()
+            .noneMatch(entry -> entry.getAnnotated() || hasUnknownName(entry))) {
+      return recorded;
+    }
+    boolean unchecked =
+        recorded.getNamingVersionsCount() == 0 || ranOnEarlierRelease || schema.getUnchecked();
+    if (!unchecked) {
+      checkProblems(listUndeclaredNames(recorded, schema));
+    }
+    NamingVersion version =
+        NamingVersion.newBuilder()
+            .setAppVersion(schema.getAppVersion())
+            .setUnchecked(unchecked)
+            .build();
+    return recorded.toBuilder()
+        .clearNamingVersions()
+        .addNamingVersions(version)
+        .addAllNamingVersions(
+            Iterables.limit(recorded.getNamingVersionsList(), MAX_VERSION_COUNT - 1))
+        .build();
+  }
+
+  /** Returns whether the scan has found the class of {@code opened}, and missed only its name. */
+  static boolean isScannedClass(ApplicationSchema schema, StoredClass opened) {
+    return schema.getClassesList().stream()
+        .anyMatch(entry ->
+            hasUnknownName(entry)
+                && entry.getName().equals(opened.getName())
+                && createMatcher(entry.getPath()).test(opened.getPath()));
+  }
+
+  /**
+   * Returns {@code recorded} with the name of {@code opened}, unless its class has too many.
+   *
+   * @throws IncompatibleSchemaException if the state must not be opened
+   */
+  static RecordedSchema addName(
+      RecordedSchema recorded, ApplicationSchema schema, StoredClass opened) {
+    if (containsName(recorded, opened)) {
+      return recorded;
+    }
+    if (!schema.getUnchecked()
+        && !findVersion(recorded, schema).map(NamingVersion::getUnchecked).orElse(false)) {
+      checkProblems(listUndeclaredNames(recorded, schema));
+      checkProblems(
+          new AddedStateCheck(recorded.getClassesList(), schema).listAnnotationProblems(opened));
+    }
+    OpenedName name =
+        OpenedName.newBuilder()
+            .setPath(opened.getPath())
+            .setClassName(opened.getName())
+            .setAppVersion(schema.getAppVersion())
+            .build();
+    Predicate<String> isSibling = createMatcher(SchemaPaths.replaceStateName(opened.getPath()));
+    long siblingCount =
+        recorded.getOpenedNamesList().stream()
+            .filter(other ->
+                other.getAppVersion().equals(name.getAppVersion())
+                    && other.getClassName().equals(name.getClassName())
+                    && isSibling.test(other.getPath()))
+            .count();
+    return siblingCount < MAX_NAME_COUNT
+        ? recorded.toBuilder().addOpenedNames(name).build()
+        : recorded;
+  }
+
+  static boolean containsName(RecordedSchema recorded, StoredClass opened) {
+    return recorded.getOpenedNamesList().stream()
+        .anyMatch(name -> name.getPath().equals(opened.getPath()));
+  }
+
+  /** Returns whether {@code entry} stands for any state, since neither code nor user names it. */
+  static boolean hasUnknownName(StoredClass entry) {
+    return !entry.getAnnotated()
+        && !ClassHistory.isUnscanned(entry)
+        && SchemaPaths.isUnknownName(SchemaPaths.getStateName(entry.getPath()));
+  }
+
+  /** Describes the names that earlier versions have opened, and that this one may have changed. */
+  private static List<String> listUndeclaredNames(
+      RecordedSchema recorded, ApplicationSchema schema) {
+    // A rollback need not declare what the later versions have opened.
+    Set<String> laterVersions =
+        findVersion(recorded, schema).isEmpty()
+            ? Set.of()
+            : recorded.getNamingVersionsList().stream()
+                .map(NamingVersion::getAppVersion)
+                .takeWhile(version -> !version.equals(schema.getAppVersion()))
+                .collect(Collectors.toSet());
+    Predicate<String> mayCompute =
+        createAnyMatcher(
+            schema.getClassesList().stream()
+                .filter(NameHistory::hasUnknownName)
+                .map(StoredClass::getPath));
+    Predicate<String> isDeclared =
+        createAnyMatcher(
+            Stream.concat(
+                AddedStateCheck.listNamedPaths(schema),
+                schema.getReplacedPathsList().stream()
+                    .filter(path -> !SchemaPaths.isUnknownName(SchemaPaths.getStateName(path)))));
+    return recorded.getOpenedNamesList().stream()
+        .filter(name ->
+            !name.getAppVersion().equals(schema.getAppVersion())
+                && !laterVersions.contains(name.getAppVersion())
+                && mayCompute.test(name.getPath())
+                && !isDeclared.test(name.getPath()))
+        .map(NameHistory::describeUndeclaredName)
+        .toList();
+  }
+
+  private static String describeUndeclaredName(OpenedName name) {
+    return "Version %s has opened %s, and the scan cannot tell whether this version still uses that name: to keep the data, annotate the cell class with %s, with * for a computed part of the name; otherwise with @Replaces(\"%s\")."
+        .formatted(
+            name.getAppVersion(),
+            name.getPath(),
+            AddedStateCheck.formatAnnotation(
+                StoredClass.newBuilder()
+                    .setPath(name.getPath())
+                    .setName(name.getClassName())
+                    .build()),
+            name.getPath());
+  }
+
+  private static Predicate<String> createAnyMatcher(Stream<String> patterns) {
+    List<Predicate<String>> matchers = patterns.map(SchemaPaths::createMatcher).toList();
+    return path -> matchers.stream().anyMatch(matcher -> matcher.test(path));
+  }
+
+  private static Optional<NamingVersion> findVersion(
+      RecordedSchema recorded, ApplicationSchema schema) {
+    return recorded.getNamingVersionsList().stream()
+        .filter(version -> version.getAppVersion().equals(schema.getAppVersion()))
+        .findFirst();
+  }
+
+  private static void checkProblems(List<String> problems) {
+    if (!problems.isEmpty()) {
+      // One annotation usually declares all the names that one format has produced.
+      throw new IncompatibleSchemaException(problems.stream().limit(10).toList());
+    }
+  }
+}
