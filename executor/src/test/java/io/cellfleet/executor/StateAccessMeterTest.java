@@ -14,6 +14,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -132,6 +133,21 @@ class StateAccessMeterTest {
     @Command
     public Count readAddresses() {
       return new Count(openAddresses().get().addresses().size());
+    }
+
+    /** Its constructor makes 1 KiB of garbage for each element. */
+    record CheckedRows(List<Integer> rows) {
+      CheckedRows {
+        rows.forEach(_ -> GARBAGE.set(new byte[1024]));
+      }
+    }
+
+    /** The constructor sees an empty list, so that the command itself allocates little. */
+    @Command
+    public void storeCheckedRows(Count size) {
+      var value = new CheckedRows(new ArrayList<>());
+      value.rows().addAll(Collections.nCopies(size.count(), 1));
+      context.openValue("checkedRows", CheckedRows.class, new CheckedRows(List.of())).set(value);
     }
 
     record Series(long step) {}
@@ -272,6 +288,16 @@ class StateAccessMeterTest {
           .contains("cell_value_too_large", "'addresses'");
 
       assertThat(host.callMethod("text/1/readAddresses", "")).isEqualTo("{'count':600}");
+    }
+  }
+
+  @Test
+  void refusesValueWhoseOutermostConstructorExceedsTheLimit() {
+    try (TestHost host = createHost(LIMIT_BYTES)) {
+      assertThat(host.callMethod("text/1/storeCheckedRows", "{'count':8000}")).isEqualTo("{}");
+
+      assertThat(host.callMethod("text/1/storeCheckedRows", "{'count':14500}"))
+          .contains("cell_value_too_large", "'checkedRows'");
     }
   }
 

@@ -1,11 +1,15 @@
 package io.cellfleet.testkit;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellfleet.api.Cell;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.api.Command;
 import io.cellfleet.api.StoredValue;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,6 +18,18 @@ class StoredValueTest {
   record Voucher(String code, byte... signature) {}
 
   record Pages(List<byte[]> bitmaps) {}
+
+  record Team(List<String> names) {
+    Team {
+      checkArgument(names.size() <= 1, "expected at most one name");
+    }
+  }
+
+  record SortedTags(List<String> names) {
+    SortedTags {
+      Collections.sort(names);
+    }
+  }
 
   @Cell("show")
   record Show(CellContext context) {
@@ -25,6 +41,19 @@ class StoredValueTest {
       StoredValue<Voucher> stored = context.openValue("voucher", Voucher.class, voucher);
       stored.set(voucher);
       return stored.get();
+    }
+
+    @Command
+    public void storeModifiedTeam() {
+      var team = new Team(new ArrayList<>());
+      team.names().addAll(List.of("a", "b"));
+      context.openMap("teams", Long.class, Team.class).put(1L, team);
+    }
+
+    @Command
+    public void storeSortedTags() {
+      var tags = new SortedTags(new ArrayList<>(List.of("b", "a")));
+      context.openMap("tags", Long.class, SortedTags.class).put(1L, tags);
     }
 
     @Command
@@ -44,6 +73,14 @@ class StoredValueTest {
     assertThat(
             show.callMethod(Show::storeVoucher, new Voucher("a", (byte) 1, (byte) 2)).signature())
         .containsExactly(1, 2);
+  }
+
+  @Test
+  void refusesValueThatItsConstructorCouldNotRead() {
+    assertThatThrownBy(() -> show.callMethod(Show::storeModifiedTeam))
+        .hasMessageContaining("expected at most one name");
+    assertThatThrownBy(() -> show.callMethod(Show::storeSortedTags))
+        .isInstanceOf(UnsupportedOperationException.class);
   }
 
   @Test

@@ -3,14 +3,19 @@ package io.cellfleet.executor.codec;
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.cellfleet.executor.WorkerThread;
+import io.cellfleet.executor.schema.RecordConstructors;
 import java.lang.management.ManagementFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
 /**
- * Measures what a read of a stored value would allocate. It decodes and discards each element of
- * the outermost lists and maps, so it retains only one of them. Owned by one thread.
+ * Shows that a value can be read before it is stored: its constructors accept it, and its read
+ * allocates less than a limit. Owned by one thread.
+ *
+ * <p>It first decodes and discards each element of the outermost lists and maps of a large value,
+ * so it retains only one of them. It decodes the whole value only if that has left out a
+ * constructor with application code.
  */
 final class DecodingTrial {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -38,6 +43,7 @@ final class DecodingTrial {
 
   private long collectionJsonBytes;
   private int elementCount;
+  private boolean hasOmittedConstructor;
 
   /** Keeps the JIT compiler from eliminating the allocation of an element. */
   @SuppressWarnings("UnusedVariable")
@@ -50,10 +56,17 @@ final class DecodingTrial {
 
   /**
    * Throws {@link Json.DocumentTooLargeException} if decoding {@code json} allocates more than
-   * {@code maxBytes}. A value with too few elements for that is not decoded.
+   * {@code maxBytes}, and otherwise what decoding it throws.
+   *
+   * @param runsCode whether the constructor of any record within the type runs application code
    */
-  static void checkAllocation(TypeCodec codec, ByteString json, String stateName, long maxBytes) {
+  static void checkReadable(
+      TypeCodec codec, ByteString json, String stateName, long maxBytes, boolean runsCode) {
     if (!hasManyElements(json, maxBytes)) {
+      if (runsCode) {
+        // The garbage of a value with few elements does not count towards a read's limit.
+        new DecodingTrial(stateName, Long.MAX_VALUE).decodeValue(codec, json);
+      }
       return;
     }
     var trial = new DecodingTrial(stateName, maxBytes);
@@ -62,6 +75,15 @@ final class DecodingTrial {
     }
     trial.omittedBytes += TEXT_EXPANSION_FACTOR * (json.size() - trial.collectionJsonBytes);
     trial.checkLimit();
+    if (trial.hasOmittedConstructor) {
+      new DecodingTrial(stateName, maxBytes).decodeValue(codec, json);
+    }
+  }
+
+  private void decodeValue(TypeCodec codec, ByteString json) {
+    lastElement =
+        Json.readDocument(json, parser -> codec.readValue(parser, TypeCodec.Source.STORAGE));
+    checkLimit();
   }
 
   static boolean hasManyElements(ByteString json, long maxBytes) {
@@ -72,13 +94,15 @@ final class DecodingTrial {
   private void visitValue(@Nullable TypeCodec codec, JsonParser parser) {
     int startOffset = Json.getTokenOffset(parser);
     switch (codec) {
-      case RecordCodec record when parser.isExpectedStartObjectToken() ->
-          Json.forEachMember(
-              parser,
-              name -> {
-                RecordMember member = record.findMember(name);
-                visitValue(member == null ? null : member.getCodec(), parser);
-              });
+      case RecordCodec record when parser.isExpectedStartObjectToken() -> {
+        hasOmittedConstructor |= RecordConstructors.runsCode(record.findRecordType());
+        Json.forEachMember(
+            parser,
+            name -> {
+              RecordMember member = record.findMember(name);
+              visitValue(member == null ? null : member.getCodec(), parser);
+            });
+      }
       case SealedCodec sealed -> visitValue(sealed.findAlternative(parser), parser);
       case ListCodec list when parser.isExpectedStartArrayToken() -> {
         while (parser.nextToken() != JsonToken.END_ARRAY) {

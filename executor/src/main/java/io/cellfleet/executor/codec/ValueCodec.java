@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkNotNull;
 import com.google.common.primitives.Primitives;
 import com.google.protobuf.ByteString;
 import io.cellfleet.executor.codec.RecordSources.StateView;
+import io.cellfleet.executor.schema.RecordConstructors;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -59,6 +60,17 @@ public final class ValueCodec<T> {
                       || nested instanceof MapCodec
                       || (nested instanceof ScalarCodec scalar
                           && scalar.zeroValue() instanceof byte[]));
+        }
+      };
+
+  private static final ClassValue<Boolean> CONSTRUCTOR_RUNS_CODE =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return TypeCodecs.streamCodecs(CODECS.get(type))
+              .anyMatch(nested ->
+                  nested instanceof RecordCodec record
+                      && RecordConstructors.runsCode(record.findRecordType()));
         }
       };
 
@@ -140,11 +152,13 @@ public final class ValueCodec<T> {
 
   /**
    * Throws {@link Json.DocumentTooLargeException} if decoding the elements of {@code json}, a value
-   * of the state {@code stateName}, allocates more than {@code maxBytes}.
+   * of the state {@code stateName}, allocates more than {@code maxBytes}. Also throws if a
+   * constructor refuses the decoded value.
    */
   public void checkReadable(ByteString json, String stateName, long maxBytes) {
     try {
-      DecodingTrial.checkAllocation(codec, json, stateName, maxBytes);
+      DecodingTrial.checkReadable(
+          codec, json, stateName, maxBytes, CONSTRUCTOR_RUNS_CODE.get(type));
     } catch (DecodingException | JacksonException e) {
       throw createReadFailure(stateName, e);
     }
