@@ -175,6 +175,13 @@ public class SchemaUpgradeTest {
     assertThat(SchemaHistory.addVersion(overridden, reordered)).isEqualTo(overridden);
   }
 
+  /** So the deploy that upgrades from release 0.3.0 cannot be checked for a swap of names. */
+  @Test
+  void earlierReleaseRecordsEqualSchemasForBothOrders() {
+    assertThat(recordWithoutClasses(ReorderedInvoice.class))
+        .isEqualTo(recordWithoutClasses(Invoice.class));
+  }
+
   @Test
   void acceptsUnchangedApplicationAndThenChecksItsNewlyFoundMembers() {
     RecordedSchema.Builder released =
@@ -200,9 +207,16 @@ public class SchemaUpgradeTest {
     for (Class<?> cellClass : cellClasses) {
       recorded =
           SchemaHistory.addVersion(
-              recorded, describeSchema(cellClass).toBuilder().clearClasses().build());
+              recorded,
+              describeSchema(cellClass).toBuilder().clearClasses().clearMethods().build());
     }
-    return recorded.toBuilder().clearClassFingerprints().clearFingerprintsWithClasses().build();
+    return recorded.toBuilder()
+        .clearClassFingerprints()
+        .clearFingerprintsWithClasses()
+        .clearMethodFingerprints()
+        .clearFingerprintsWithMethods()
+        .clearStartedVersions()
+        .build();
   }
 
   private static ApplicationSchema describeSchema(Class<?> cellClass) {

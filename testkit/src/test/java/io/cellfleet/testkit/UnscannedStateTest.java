@@ -106,6 +106,18 @@ class UnscannedStateTest {
   }
 
   @Cell("account")
+  @State(name = "day-*", keyType = Long.class, type = ChangedDays.Annotated.class)
+  public static final class ChangedDays extends Account {
+    record Renamed(long amountCents, long fee) {}
+
+    record Annotated(@StoredAs("cents") long amountCents, long fee) {}
+
+    ChangedDays(CellContext context) {
+      super(context);
+    }
+  }
+
+  @Cell("account")
   @Replaces("account.balance[Long].fee")
   public static final class Replacing extends Account {
     record Balance(long cents, long tax) {}
@@ -302,14 +314,32 @@ class UnscannedStateTest {
   }
 
   @Test
+  void requiresDeclarationOfComputedNamesBeyondTheLimit() {
+    for (int index = 0; index < 100; index++) {
+      original.setAmount("day-" + index, "Balance");
+    }
+
+    assertThatThrownBy(() -> fleet.deployVersion(Changed.class))
+        .hasMessageContaining("@State(name = \"day-");
+    fleet.deployVersion(Declaring.class);
+    assertThat(declaring.getAmount("day-99", "Balance")).isEqualTo(500);
+    assertThatThrownBy(() -> declaring.getAmount("date-99", "Balance"))
+        .hasMessageContaining("account.date-99[Long] is new");
+    fleet.deployVersion(Original.class);
+    original.setAmount("day-100", "Balance");
+  }
+
+  @Test
   void recordsComputedNamesAsOneStateBeyondTheLimit() {
     for (int index = 0; index < 100; index++) {
       original.setAmount("day-" + index, "Balance");
     }
-    fleet.deployVersion(Changed.class);
+    fleet.deployVersion(ChangedDays.class);
+    var changedDays =
+        new Version<>(fleet, ChangedDays.class, ChangedDays::setAmount, ChangedDays::getAmount);
 
-    assertThatThrownBy(() -> changed.getAmount("day-99", "Renamed"))
+    assertThatThrownBy(() -> changedDays.getAmount("day-99", "Renamed"))
         .hasMessageContaining("account.*[Long].cents was removed");
-    assertThat(changed.getAmount("day-99", "Annotated")).isEqualTo(500);
+    assertThat(changedDays.getAmount("day-99", "Annotated")).isEqualTo(500);
   }
 }

@@ -8,6 +8,7 @@ import static io.cellfleet.core.storage.schema.SchemaPaths.getStateName;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.StoredClass;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -26,7 +27,12 @@ record AddedStateCheck(List<StoredClass> recordedClasses, ApplicationSchema sche
         recordedClasses.stream()
             .filter(previous -> isUndeclared(previous) && maySucceed(previous, added))
             .map(previous -> describeUndeclaredState(previous, added));
-    return Stream.concat(undeclaredProblems, listAnnotationProblems(added).stream()).toList();
+    // Reflection may also have opened a state that the scan confirms.
+    Stream<String> annotationProblems =
+        ClassHistory.isUnscanned(added)
+            ? listAnnotationProblems(added, StoredClass::getAnnotated)
+            : listAnnotationProblems(added).stream();
+    return Stream.concat(undeclaredProblems, annotationProblems).toList();
   }
 
   /**
@@ -34,16 +40,19 @@ record AddedStateCheck(List<StoredClass> recordedClasses, ApplicationSchema sche
    * valid if only the name in the code changes, so it shows nothing unless the scan confirms it.
    */
   List<String> listAnnotationProblems(StoredClass added) {
+    return listAnnotationProblems(
+            added, previous -> schema.getUnconfirmedPathsList().contains(previous.getPath()))
+        .toList();
+  }
+
+  private Stream<String> listAnnotationProblems(StoredClass added, Predicate<StoredClass> filter) {
     if (added.getAnnotated() || NameHistory.hasUnknownName(added)) {
-      return List.of();
+      return Stream.empty();
     }
     return schema.getClassesList().stream()
         .filter(previous ->
-            schema.getUnconfirmedPathsList().contains(previous.getPath())
-                && isRecorded(previous)
-                && maySucceed(previous, added))
-        .map(previous -> describeAnnotatedState(previous, added))
-        .toList();
+            filter.test(previous) && isRecorded(previous) && maySucceed(previous, added))
+        .map(previous -> describeAnnotatedState(previous, added));
   }
 
   private boolean isRecorded(StoredClass state) {
@@ -60,11 +69,23 @@ record AddedStateCheck(List<StoredClass> recordedClasses, ApplicationSchema sche
   /** Returns whether only another version is known to open the state of {@code recorded}. */
   private boolean isUndeclared(StoredClass recorded) {
     return ClassHistory.isUnscanned(recorded)
+        && !hasRecordedNames(recorded)
         && recordedClasses.stream()
             .filter(entry -> entry.getPath().equals(recorded.getPath()))
             .noneMatch(entry -> entry.getAppVersion().equals(schema.getAppVersion()))
         && Stream.concat(listNamedPaths(schema), schema.getReplacedPathsList().stream())
             .noneMatch(path -> SchemaPaths.createMatcher(path).test(recorded.getPath()));
+  }
+
+  /** Returns whether {@code recorded} is a pattern for further names of a class that has some. */
+  private boolean hasRecordedNames(StoredClass recorded) {
+    return recorded.getPath().contains(SchemaPaths.WILDCARD)
+        && recordedClasses.stream()
+            .anyMatch(entry ->
+                entry.getName().equals(recorded.getName())
+                    && !entry.getPath().contains(SchemaPaths.WILDCARD)
+                    && ClassHistory.isUnscanned(entry)
+                    && SchemaPaths.replaceStateName(entry.getPath()).equals(recorded.getPath()));
   }
 
   private static boolean maySucceed(StoredClass previous, StoredClass added) {

@@ -93,6 +93,10 @@ public final class ClassHistory {
       return new AcceptedSchema(schema, NameHistory.addName(recorded, schema, opened));
     }
     StoredClass limited = limitStateCount(recorded, opened);
+    if (!limited.equals(opened) && NameHistory.checksNames(recorded, schema)) {
+      NameHistory.checkProblems(
+          new AddedStateCheck(recorded.getClassesList(), schema).listAnnotationProblems(opened));
+    }
     Predicate<StoredClass> isOpened = entry -> clearLayout(entry).equals(clearLayout(limited));
     ApplicationSchema declared =
         schema.getClassesList().stream().anyMatch(isOpened)

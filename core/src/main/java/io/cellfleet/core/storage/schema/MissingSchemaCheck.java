@@ -69,7 +69,7 @@ public record MissingSchemaCheck(Bucket bucket, LeaseStore leases, String appVer
                         keys.stream().limit(MAX_SAMPLE_COUNT))
                     .distinct()
                     .toList())
-        .thenCompose(keys -> Futures.flatMapAll(keys, this::readIntactLease))
+        .thenCompose(keys -> Futures.flatMapAll(keys, key -> readIntactLease(bucket, key)))
         .thenApply(intact ->
             intact.stream()
                 .filter(MissingSchemaCheck::impliesSchema)
@@ -78,7 +78,7 @@ public record MissingSchemaCheck(Bucket bucket, LeaseStore leases, String appVer
                 .toList());
   }
 
-  private CompletableFuture<List<Lease>> readIntactLease(String key) {
+  static CompletableFuture<List<Lease>> readIntactLease(Bucket bucket, String key) {
     return CorruptObjectException.recoverWith(
         bucket
             .read(key, Lease.parser(), Priority.OWNERSHIP)

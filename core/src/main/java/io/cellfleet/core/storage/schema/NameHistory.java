@@ -4,9 +4,9 @@ import static io.cellfleet.core.storage.schema.SchemaPaths.createMatcher;
 
 import com.google.common.collect.Iterables;
 import io.cellfleet.core.proto.ApplicationSchema;
-import io.cellfleet.core.proto.NamingVersion;
 import io.cellfleet.core.proto.OpenedName;
 import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.proto.StartedVersion;
 import io.cellfleet.core.proto.StoredClass;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +23,8 @@ import java.util.stream.Stream;
  * and opens no undeclared name that could stand for a declared one.
  */
 final class NameHistory {
-  static final int MAX_NAME_COUNT = 64;
+  private static final int MAX_NAME_COUNT = 64;
+  private static final int MAX_TOTAL_NAME_COUNT = 4_096;
   private static final int MAX_VERSION_COUNT = 1_000;
 
   private NameHistory() {}
@@ -35,27 +36,31 @@ final class NameHistory {
    */
   static RecordedSchema addVersion(
       RecordedSchema recorded, ApplicationSchema schema, boolean ranOnEarlierRelease) {
-    if (findVersion(recorded, schema).isPresent()
-        || schema.getClassesList().stream()
-            .noneMatch(entry -> entry.getAnnotated() || hasUnknownName(entry))) {
+    if (hasStarted(recorded, schema)) {
       return recorded;
     }
     boolean unchecked =
-        recorded.getNamingVersionsCount() == 0 || ranOnEarlierRelease || schema.getUnchecked();
+        recorded.getStartedVersionsCount() == 0 || ranOnEarlierRelease || schema.getUnchecked();
     if (!unchecked) {
       checkProblems(listUndeclaredNames(recorded, schema));
+      checkProblems(listUndeclaredUnscannedNames(recorded, schema));
     }
-    NamingVersion version =
-        NamingVersion.newBuilder()
+    StartedVersion version =
+        StartedVersion.newBuilder()
             .setAppVersion(schema.getAppVersion())
             .setUnchecked(unchecked)
             .build();
     return recorded.toBuilder()
-        .clearNamingVersions()
-        .addNamingVersions(version)
-        .addAllNamingVersions(
-            Iterables.limit(recorded.getNamingVersionsList(), MAX_VERSION_COUNT - 1))
+        .clearStartedVersions()
+        .addStartedVersions(version)
+        .addAllStartedVersions(
+            Iterables.limit(recorded.getStartedVersionsList(), MAX_VERSION_COUNT - 1))
         .build();
+  }
+
+  /** Returns whether a node of this release has started with the label of {@code schema}. */
+  static boolean hasStarted(RecordedSchema recorded, ApplicationSchema schema) {
+    return findVersion(recorded, schema).isPresent();
   }
 
   /** Returns whether the scan has found the class of {@code opened}, and missed only its name. */
@@ -77,18 +82,12 @@ final class NameHistory {
     if (containsName(recorded, opened)) {
       return recorded;
     }
-    if (!schema.getUnchecked()
-        && !findVersion(recorded, schema).map(NamingVersion::getUnchecked).orElse(false)) {
+    if (checksNames(recorded, schema)) {
       checkProblems(listUndeclaredNames(recorded, schema));
       checkProblems(
           new AddedStateCheck(recorded.getClassesList(), schema).listAnnotationProblems(opened));
     }
-    OpenedName name =
-        OpenedName.newBuilder()
-            .setPath(opened.getPath())
-            .setClassName(opened.getName())
-            .setAppVersion(schema.getAppVersion())
-            .build();
+    OpenedName name = createName(opened, schema.getAppVersion());
     Predicate<String> isSibling = createMatcher(SchemaPaths.replaceStateName(opened.getPath()));
     long siblingCount =
         recorded.getOpenedNamesList().stream()
@@ -97,9 +96,15 @@ final class NameHistory {
                     && other.getClassName().equals(name.getClassName())
                     && isSibling.test(other.getPath()))
             .count();
-    return siblingCount < MAX_NAME_COUNT
+    return siblingCount < MAX_NAME_COUNT && recorded.getOpenedNamesCount() < MAX_TOTAL_NAME_COUNT
         ? recorded.toBuilder().addOpenedNames(name).build()
         : recorded;
+  }
+
+  /** Returns whether the running version has to declare a name that could replace another. */
+  static boolean checksNames(RecordedSchema recorded, ApplicationSchema schema) {
+    return !schema.getUnchecked()
+        && !findVersion(recorded, schema).map(StartedVersion::getUnchecked).orElse(false);
   }
 
   static boolean containsName(RecordedSchema recorded, StoredClass opened) {
@@ -121,8 +126,8 @@ final class NameHistory {
     Set<String> laterVersions =
         findVersion(recorded, schema).isEmpty()
             ? Set.of()
-            : recorded.getNamingVersionsList().stream()
-                .map(NamingVersion::getAppVersion)
+            : recorded.getStartedVersionsList().stream()
+                .map(StartedVersion::getAppVersion)
                 .takeWhile(version -> !version.equals(schema.getAppVersion()))
                 .collect(Collectors.toSet());
     Predicate<String> mayCompute =
@@ -130,12 +135,7 @@ final class NameHistory {
             schema.getClassesList().stream()
                 .filter(NameHistory::hasUnknownName)
                 .map(StoredClass::getPath));
-    Predicate<String> isDeclared =
-        createAnyMatcher(
-            Stream.concat(
-                AddedStateCheck.listNamedPaths(schema),
-                schema.getReplacedPathsList().stream()
-                    .filter(path -> !SchemaPaths.isUnknownName(SchemaPaths.getStateName(path)))));
+    Predicate<String> isDeclared = createDeclarationMatcher(schema);
     return recorded.getOpenedNamesList().stream()
         .filter(name ->
             !name.getAppVersion().equals(schema.getAppVersion())
@@ -144,6 +144,47 @@ final class NameHistory {
                 && !isDeclared.test(name.getPath()))
         .map(NameHistory::describeUndeclaredName)
         .toList();
+  }
+
+  /**
+   * Describes the states that only reflection opens, if they are too many to be recorded. Their
+   * first opens then cannot show that a name is new.
+   */
+  private static List<String> listUndeclaredUnscannedNames(
+      RecordedSchema recorded, ApplicationSchema schema) {
+    List<StoredClass> unscanned =
+        recorded.getClassesList().stream().filter(ClassHistory::isUnscanned).toList();
+    Predicate<StoredClass> isPattern = entry -> entry.getPath().contains(SchemaPaths.WILDCARD);
+    Predicate<String> exceedsLimit =
+        createAnyMatcher(unscanned.stream().filter(isPattern).map(StoredClass::getPath));
+    Predicate<String> isDeclared = createDeclarationMatcher(schema);
+    Set<String> cellTypes = Set.copyOf(SchemaHistory.listCellTypes(schema.getMembersList()));
+    return unscanned.stream()
+        .filter(entry ->
+            !isPattern.test(entry)
+                && !entry.getAppVersion().isEmpty()
+                && cellTypes.contains(SchemaPaths.getCellType(entry.getPath()))
+                && exceedsLimit.test(entry.getPath())
+                && !isDeclared.test(entry.getPath()))
+        .map(entry -> describeUndeclaredName(createName(entry, entry.getAppVersion())))
+        .toList();
+  }
+
+  private static Predicate<String> createDeclarationMatcher(ApplicationSchema schema) {
+    // A pattern for all names in @Replaces is about the scanned classes.
+    return createAnyMatcher(
+        Stream.concat(
+            AddedStateCheck.listNamedPaths(schema),
+            schema.getReplacedPathsList().stream()
+                .filter(path -> !SchemaPaths.isUnknownName(SchemaPaths.getStateName(path)))));
+  }
+
+  private static OpenedName createName(StoredClass opened, String appVersion) {
+    return OpenedName.newBuilder()
+        .setPath(opened.getPath())
+        .setClassName(opened.getName())
+        .setAppVersion(appVersion)
+        .build();
   }
 
   private static String describeUndeclaredName(OpenedName name) {
@@ -164,14 +205,14 @@ final class NameHistory {
     return path -> matchers.stream().anyMatch(matcher -> matcher.test(path));
   }
 
-  private static Optional<NamingVersion> findVersion(
+  private static Optional<StartedVersion> findVersion(
       RecordedSchema recorded, ApplicationSchema schema) {
-    return recorded.getNamingVersionsList().stream()
+    return recorded.getStartedVersionsList().stream()
         .filter(version -> version.getAppVersion().equals(schema.getAppVersion()))
         .findFirst();
   }
 
-  private static void checkProblems(List<String> problems) {
+  static void checkProblems(List<String> problems) {
     if (!problems.isEmpty()) {
       // One annotation usually declares all the names that one format has produced.
       throw new IncompatibleSchemaException(problems.stream().limit(10).toList());

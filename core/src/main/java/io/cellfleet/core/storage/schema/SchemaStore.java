@@ -49,8 +49,8 @@ public record SchemaStore(
     var read = findObject().thenCompose(found -> checkDeletion(found, versionCheck.appVersion()));
     Update addVersion =
         (recorded, declared) ->
-            versionCheck
-                .checkUpdate(recorded, SchemaHistory.addVersion(recorded, declared), declared)
+            addVersion(recorded, declared)
+                .thenCompose(updated -> versionCheck.checkUpdate(recorded, updated, declared))
                 .thenApply(updated -> new AcceptedSchema(declared, updated));
     return precondition
         .thenCompose(_ -> read)
@@ -63,6 +63,23 @@ public record SchemaStore(
             executor.enforceSchema(accepted, this::recordClass);
           }
         });
+  }
+
+  private CompletableFuture<RecordedSchema> addVersion(
+      RecordedSchema recorded, ApplicationSchema declared) {
+    try {
+      return completedFuture(SchemaHistory.addVersion(recorded, declared));
+    } catch (IncompatibleSchemaException refusal) {
+      return new EarlierReleaseCheck(bucket)
+          .hasRunBefore(recorded, declared)
+          .thenApply(hasRun -> {
+            if (!hasRun) {
+              throw refusal;
+            }
+            return SchemaHistory.addVersion(
+                recorded, declared.toBuilder().setUnchecked(true).build());
+          });
+    }
   }
 
   /** Returns the node's schema, with its layouts of the unscanned classes of {@code recorded}. */

@@ -8,12 +8,8 @@ import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.SchemaMember;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/**
- * Histories with rollbacks and restarts. docs/known-issues.md lists the one that is expected to
- * fail.
- */
+/** Histories with rollbacks and restarts. */
 class SchemaKnownIssuesTest {
   private static final SchemaMember CELL = SchemaMember.newBuilder().setPath("cart").build();
   private static final SchemaMember STATE =
@@ -60,26 +56,6 @@ class SchemaKnownIssuesTest {
     assertThatThrownBy(() -> SchemaHistory.addVersion(recorded, next))
         .as("before the version without the field has started again")
         .hasMessageContaining("first deploy a version in which it is Optional");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "KI-12: An earlier release recorded one fingerprint for both versions",
-      withExceptions = IncompatibleSchemaException.class)
-  void acceptsRollbackToVersionThatDiffersOnlyInIndirectlyOpenedState() {
-    // Release 0.2.0 saw only the cell type in both versions.
-    long partialFingerprint = SchemaHistory.computeFingerprint(buildSchema(CELL).build());
-    RecordedSchema upgraded =
-        addVersions(
-            buildSchema(CELL), buildSchema(CELL, STATE).setPartialFingerprint(partialFingerprint));
-    ApplicationSchema earlier =
-        buildSchema(CELL)
-            .setPartialFingerprint(partialFingerprint)
-            .addMembers(STATE.toBuilder().setPath("cart.other"))
-            .build();
-
-    assertThat(SchemaHistory.addVersion(upgraded, earlier).getFingerprintsList())
-        .contains(SchemaHistory.computeFingerprint(earlier));
   }
 
   @Test

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,33 @@ class SchemaStoreTest {
     assertThat(runLoop(createNode("v2", account.toBuilder().setUnchecked(true)).start()))
         .isCompleted();
     assertThat(runLoop(createNode("v2", account.toBuilder()).start())).isCompleted();
+  }
+
+  @Test
+  void acceptsRollbackToVersionThatDiffersOnlyInIndirectlyOpenedState() {
+    // Release 0.2.0 saw only the cell type in both versions.
+    ApplicationSchema partial = createSchema("cart");
+    FleetNode earlierRelease = createNode("v1", partial.toBuilder());
+    assertThat(runLoop(earlierRelease.start())).isCompleted();
+    assertThat(runLoop(earlierRelease.stop())).isCompleted();
+    environment.store.objects.put(
+        SchemaStore.KEY,
+        Frames.encode(SchemaStore.KEY, readSchema().toBuilder().clearStartedVersions().build()));
+    BiFunction<String, String, CompletableFuture<Void>> startWithState =
+        (version, path) -> {
+          ApplicationSchema.Builder schema =
+              partial.toBuilder()
+                  .setAppVersion(version)
+                  .setPartialFingerprint(SchemaHistory.computeFingerprint(partial))
+                  .addMembers(
+                      SchemaMember.newBuilder().setPath(path).setKind(SchemaMember.Kind.STATE));
+          return runLoop(createNode(version, schema).start());
+        };
+    assertThat(startWithState.apply("v2", "cart.line")).isCompleted();
+
+    assertThat(startWithState.apply("v3", "cart.other")).isCompletedExceptionally();
+    assertThat(startWithState.apply("v1", "cart.other")).isCompleted();
+    assertThat(startWithState.apply("v1", "cart.third")).isCompletedExceptionally();
   }
 
   @Test
