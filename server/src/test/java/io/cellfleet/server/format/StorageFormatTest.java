@@ -189,14 +189,21 @@ final class StorageFormatTest {
       }
       fleet.assertCell(cellId, 5, "claimed=12", "phases=first;", "unclaimed=12");
     }
-    // A node adds its classes, and must derive the members and fingerprint that the release did.
-    RecordedSchema upgraded = decodeSchema(fleet.downloadBucket());
+    // A node adds its own fields, and must derive the members and fingerprint that the release did.
+    RecordedSchema.Builder upgraded = decodeSchema(fleet.downloadBucket()).toBuilder();
     assertThat(upgraded.getClassesList()).isNotEmpty();
+    upgraded
+        .getMembersBuilderList()
+        .forEach(entry -> entry.getMemberBuilder().clearTriggerTarget());
     assertThat(
-            upgraded.toBuilder()
+            upgraded
                 .clearClasses()
                 .clearClassFingerprints()
                 .clearFingerprintsWithClasses()
+                .clearMethods()
+                .clearMethodFingerprints()
+                .clearFingerprintsWithMethods()
+                .clearStartedVersions()
                 .build())
         .isEqualTo(decodeSchema(bucket));
   }
