@@ -220,18 +220,22 @@ public final class NodeServer implements AutoCloseable {
             config.apiToken(),
             browsers);
     cellServerFactory =
-        address ->
-            new HttpServer(
-                loop,
-                loop.getIoLoops(),
-                detector,
-                admissionQueue,
-                address,
-                config.certificate(),
-                cellApi,
-                cellLimits,
-                resultBudget,
-                refusalLog);
+        address -> {
+          var server =
+              new HttpServer(
+                  loop,
+                  loop.getIoLoops(),
+                  detector,
+                  admissionQueue,
+                  address,
+                  config.certificate(),
+                  cellApi,
+                  cellLimits,
+                  resultBudget,
+                  refusalLog);
+          server.closeConnectionsWhile(() -> !hosted.node().hasLiveLease());
+          return server;
+        };
   }
 
   public InetSocketAddress getCellAddress() {

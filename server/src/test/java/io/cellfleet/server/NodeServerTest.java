@@ -71,6 +71,21 @@ final class NodeServerTest {
   }
 
   @Test
+  void endsConnectionWithResponseWhileLeaseHasLapsed() throws IOException {
+    try (var client = new RawHttpClient(server.getCellAddress())) {
+      node.state = "lease_lapsed";
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () -> client.sendRequest("GET /v1/cells/fleet", "").readResponse().headers(),
+              headers -> "close".equals(headers.get("Connection")));
+
+      assertThat(client.isClosedByServer()).isTrue();
+    }
+  }
+
+  @Test
   void refusesAdminRequestWithoutTokenOrWithWrongMethod() throws IOException {
     for (String request : List.of("GET /metrics", "GET /v1/node", "POST /v1/node/drain")) {
       assertThat(fetchStatus(server.getAdminAddress(), request)).isEqualTo(401);

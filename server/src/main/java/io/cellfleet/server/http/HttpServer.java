@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,9 @@ public final class HttpServer {
 
   private static final Duration STOP_SWEEP_INTERVAL = Duration.ofMillis(10);
 
+  /** Bounds the rate of new connections and TLS handshakes while every node is unready. */
+  private static final Duration MIN_CONNECTION_AGE = Duration.ofSeconds(1);
+
   final PauseDetector pauseDetector;
   final HttpLimits limits;
   final RequestBudget budget;
@@ -63,6 +67,7 @@ public final class HttpServer {
   private boolean wasTrafficSteady;
   private volatile boolean countsNewConnections = true;
   private volatile boolean stopping;
+  private volatile boolean closesConnections;
 
   /**
    * Binds {@code address} and starts to serve: HTTPS with a {@code certificate}, otherwise HTTP.
@@ -104,6 +109,16 @@ public final class HttpServer {
   /** Returns the bound address. Thread-safe. */
   public InetSocketAddress getAddress() {
     return listener.getAddress();
+  }
+
+  /**
+   * Ends each connection with its next response while {@code isUnready}, which the event loop
+   * polls. A load balancer that balances connections can then move its clients to another node.
+   * Thread-safe.
+   */
+  public void closeConnectionsWhile(BooleanSupplier isUnready) {
+    loop.scheduleRepeating(
+        TrafficMonitor.INTERVAL, () -> closesConnections = isUnready.getAsBoolean());
   }
 
   /**
@@ -153,6 +168,12 @@ public final class HttpServer {
 
   boolean isStopping() {
     return stopping;
+  }
+
+  /** Returns whether a connection that was accepted at {@code acceptNanos} must end. */
+  boolean shouldEndConnection(long acceptNanos) {
+    return stopping
+        || (closesConnections && System.nanoTime() - acceptNanos >= MIN_CONNECTION_AGE.toNanos());
   }
 
   Route findRoute(HttpRequest request) {

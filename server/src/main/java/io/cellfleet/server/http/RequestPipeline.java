@@ -35,6 +35,7 @@ final class RequestPipeline {
   private final DuplexChannel channel;
   private final ResponseWriter writer;
   private final Queue<Exchange> unanswered = new ArrayDeque<>(2);
+  private final long acceptNanos = System.nanoTime();
 
   /** The request whose body is incomplete. If it was refused, it may be answered already. */
   private @Nullable Exchange receiving;
@@ -264,7 +265,7 @@ final class RequestPipeline {
       // The client may or may not send the body now, so the next request's start is unknown.
       dropWaitingRequests();
     }
-    if (server.isStopping()) {
+    if (server.shouldEndConnection(acceptNanos)) {
       acceptsRequests = false;
     }
     connection.recordResponse(exchange, response);
