@@ -18,9 +18,9 @@ from ._errors import (
     NotAppliedError,
     PreconditionFailedError,
 )
+from ._pool import create_pool
 from ._process_local import ProcessLocal
 
-MAX_IDLE_CONNECTIONS = 256
 # A node sends a comment on an event stream after at most this silence.
 COMMENT_INTERVAL_SECONDS = 16
 MAX_CHUNK_BYTES = 64 << 10
@@ -67,14 +67,7 @@ class Transport:
         self._url = url
         self._path_prefix = (urllib3.util.parse_url(url).path or "").rstrip("/")
         self._headers = {"Authorization": f"Bearer {api_token}"} if api_token else {}
-        self._pool = ProcessLocal(
-            lambda: urllib3.PoolManager(
-                maxsize=MAX_IDLE_CONNECTIONS,
-                retries=False,
-                ssl_context=ssl_context,
-                timeout=urllib3.Timeout(total=timeout_seconds),
-            ).connection_from_url(url)
-        )
+        self._pool = ProcessLocal(lambda: create_pool(url, timeout_seconds, ssl_context))
         self._stream_timeout = urllib3.Timeout(connect=timeout_seconds, read=COMMENT_INTERVAL_SECONDS + timeout_seconds)
         self._is_closed = False
 

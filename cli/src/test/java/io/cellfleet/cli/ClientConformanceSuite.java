@@ -82,6 +82,19 @@ abstract class ClientConformanceSuite {
     assertThat(readCount()).isEqualTo(1);
   }
 
+  @Test
+  void skipsInterimResponses() throws IOException {
+    proxy.defaultFault =
+        exchange -> {
+          exchange.sendResponse(new FaultyProxy.Message("HTTP/1.1 102 Processing\r\n\r\n", ""));
+          exchange.sendResponse(
+              new FaultyProxy.Message("HTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\n", ""));
+          exchange.sendResponse(exchange.forwardRequest());
+        };
+
+    assertThat(expectOutcome(Kind.SUCCESS).json().at("/value/count").asInt()).isEqualTo(1);
+  }
+
   @ParameterizedTest
   @MethodSource("listRetryableFaults")
   void retriesQuery(Fault fault) throws IOException {
