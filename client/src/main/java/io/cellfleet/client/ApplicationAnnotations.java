@@ -11,6 +11,8 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.annotation.JsonNaming;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedClass;
@@ -36,11 +38,17 @@ final class ApplicationAnnotations extends JacksonAnnotationIntrospector {
     }
     return annotated
         .annotations()
-        .filter(
-            other -> type.getName().equals(RELOCATION_PREFIX + other.annotationType().getName()))
+        .filter(other -> isCounterpart(other.annotationType(), type))
         .findFirst()
         .map(original -> type.cast(convertValue(original, type)))
         .orElse(null);
+  }
+
+  /** Jackson 3 has moved {@code JsonNaming} to another package, unlike {@code JsonProperty}. */
+  private static boolean isCounterpart(Class<?> original, Class<?> type) {
+    return type == JsonNaming.class
+        ? original.getName().endsWith(".jackson.databind.annotation.JsonNaming")
+        : type.getName().equals(RELOCATION_PREFIX + original.getName());
   }
 
   @Override
@@ -151,7 +159,10 @@ final class ApplicationAnnotations extends JacksonAnnotationIntrospector {
   /** Returns the client's copy of a class of Jackson, and any other class itself. */
   private static Class<?> findRelocatedClass(Class<?> original) {
     try {
-      return Class.forName(RELOCATION_PREFIX + original.getName());
+      return Class.forName(
+          original.getName().contains(".jackson.databind.PropertyNamingStrateg")
+              ? PropertyNamingStrategies.class.getName() + "$" + original.getSimpleName()
+              : RELOCATION_PREFIX + original.getName());
     } catch (ClassNotFoundException e) {
       return original;
     }

@@ -3,6 +3,8 @@ package io.cellfleet.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cellfleet.client.jackson.databind.PropertyNamingStrategies;
+import io.cellfleet.client.jackson.databind.annotation.JsonNaming;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.LocalDateTime;
@@ -135,6 +137,15 @@ class DomainTypesTest {
     assertThat(encodeBody(Map.of("days", EnumSet.of(DayOfWeek.MONDAY, DayOfWeek.FRIDAY))))
         .isEqualTo("{'days':['MONDAY','FRIDAY']}")
         .isEqualTo(encodeBody(Map.of("days", Set.of(DayOfWeek.FRIDAY, DayOfWeek.MONDAY))));
+  }
+
+  @Test
+  void appliesNamingAnnotationOfAnotherJacksonVersion() {
+    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+    record Balance(long totalCents) {}
+
+    assertThat(encodeBody(new Balance(5))).isEqualTo("{'total_cents':5}");
+    assertThat(readResult("{'total_cents':5}", Balance.class)).isEqualTo(new Balance(5));
   }
 
   @Test
