@@ -58,7 +58,7 @@ The simulator's `FailuresAreFinal` requires each final failure to be recorded an
 check that a 500 settles no other attempt; that operation now fails with `cell_quarantined`, so the check remains. `bench` needed no change, since any
 400 or 500 already violates its rules. `RecordedFailureTest`, `MethodRefusalsTest` and `DefiniteFailureTest` cover the rest.
 
-**Not covered.** A proxy at a node's advertised address is taken for the node. Its unrecorded failures count as definite.
+A proxy at a node's advertised address was [taken for the node](bugs/client/client-proxy-at-node-address.md) at first.
 
 ## Independent check
 

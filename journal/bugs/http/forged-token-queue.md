@@ -11,5 +11,5 @@ such suffix was valid too, and had its own entry in the cache of verified tokens
 
 **Test.** `FairExecutorTest`, and `ScopedTokenTest.takesAlgorithmFromKeyAndRefusesForgedSignatures`.
 
-**Still open.** Behind a proxy, all browsers have one address, so the proxy must limit each client's rate. Closing a connection after an invalid
+**Later.** Behind a proxy, all browsers have one address, which has [its own fix](forged-tokens-behind-proxy.md). Closing a connection after an invalid
 token was rejected, because a proxy shares its connections between clients.
