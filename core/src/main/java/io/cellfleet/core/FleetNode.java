@@ -111,7 +111,12 @@ public final class FleetNode implements Node {
     this.history = ProcessHistory.createEmpty(scope, clock);
     this.rejoinBackoff = new RejoinBackoff(scope);
     this.rolloutStore = new RolloutObjectStore(createBucket());
-    this.changeFeed = new ChangeFeed(scope, createBucket(), environment.heap().getPlan());
+    this.changeFeed =
+        new ChangeFeed(
+            scope,
+            createBucket(),
+            environment.heap().getPlan(),
+            () -> Optional.ofNullable(incarnation).map(current -> current.shardState.memory));
   }
 
   /**

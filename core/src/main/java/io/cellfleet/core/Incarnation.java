@@ -50,6 +50,7 @@ final class Incarnation {
   final PeerAddress address;
   final StorageSubsystem storage;
   final ClusterSubsystem cluster;
+  final ShardStateSubsystem shardState;
   final CellSubsystem cells;
   final RolloutSubsystem rollout;
   final VersionSubsystem version;
@@ -87,7 +88,7 @@ final class Incarnation {
     var log =
         new LogSubsystem(
             context, storage, cluster, ownership.shards::getFirstUncheckpointedSequence);
-    var shardState = new ShardStateSubsystem(context, storage, cluster, ownership, log);
+    shardState = new ShardStateSubsystem(context, storage, cluster, ownership, log);
     var recovery =
         new RecoverySubsystem(context, storage, cluster, ownership, activity, log, shardState);
     var handoff =

@@ -28,4 +28,9 @@ public interface Scheduler {
    * fails with whatever {@code work} throws.
    */
   <T> CompletableFuture<T> compute(Supplier<T> work);
+
+  /** Like {@link #compute}, for the encoding of a response. Such work delays no other kind. */
+  default <T> CompletableFuture<T> computeForClient(Supplier<T> work) {
+    return compute(work);
+  }
 }

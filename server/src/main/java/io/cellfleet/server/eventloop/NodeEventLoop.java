@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's threads. The event loop runs the core and the peer sockets. I/O loops run the clients'
- * sockets, and a store loop the bucket's, so that no lease renewal waits behind a client. A small
- * pool runs CPU-bound work. Tasks without a delay run in submission order. No task may block.
+ * sockets, and a store loop the bucket's, so that no lease renewal waits behind a client. Two small
+ * pools run CPU-bound work. Tasks without a delay run in submission order. No task may block.
  *
  * <p>Thread-safe, except that a {@link Timer} is cancelled on the event loop.
  */
@@ -51,6 +51,12 @@ public final class NodeEventLoop implements Scheduler, Executor, AutoCloseable {
       Executors.newFixedThreadPool(
           Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4),
           new DefaultThreadFactory("compute", /* daemon= */ true));
+
+  /** Separate, so that no commit, load or handoff waits behind the responses of clients. */
+  private final ExecutorService encodingPool =
+      Executors.newFixedThreadPool(
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
+          new DefaultThreadFactory("encoding", /* daemon= */ true));
 
   /** Creates an event loop that is its own I/O loop and store loop. */
   public NodeEventLoop() {
@@ -161,8 +167,17 @@ public final class NodeEventLoop implements Scheduler, Executor, AutoCloseable {
 
   @Override
   public <T> CompletableFuture<T> compute(Supplier<T> work) {
+    return computeOnPool(computePool, work);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> computeForClient(Supplier<T> work) {
+    return computeOnPool(encodingPool, work);
+  }
+
+  private <T> CompletableFuture<T> computeOnPool(Executor pool, Supplier<T> work) {
     var result = new CompletableFuture<T>();
-    computePool.execute(() -> {
+    pool.execute(() -> {
       try {
         T value = work.get();
         execute(() -> result.complete(value));
@@ -186,6 +201,7 @@ public final class NodeEventLoop implements Scheduler, Executor, AutoCloseable {
         .forEach(
             ended -> ended.awaitUninterruptibly(deadlineNanos - System.nanoTime(), NANOSECONDS));
     computePool.shutdownNow();
+    encodingPool.shutdownNow();
   }
 
   private static final class CancellableTask implements Runnable, Timer {

@@ -18,6 +18,9 @@ public record Call(
     this(needsAdmission, /* tenantHash= */ 0, operation);
   }
 
-  /** A response that {@code encoder} creates on the connection's I/O loop. */
+  /**
+   * A response that {@code encoder} creates on the connection's I/O loop, or on a pool's thread if
+   * {@code bodyBytes} is large.
+   */
   public record Result(int bodyBytes, Supplier<FullHttpResponse> encoder) {}
 }

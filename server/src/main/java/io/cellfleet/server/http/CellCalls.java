@@ -69,29 +69,44 @@ final class CellCalls {
           }
           long startNanos = System.nanoTime() - waitedNanos;
           return node.handleClientRequest(request, waitedNanos)
-              .thenApply(response ->
-                  new Call.Result(
-                      response.outcome().getReply().getBody().size(),
-                      () ->
-                          encodeTracedResponse(
-                              request.request(),
-                              convertDecimals(request.request(), response.toCellResponse(), quoter),
-                              isFinalized,
-                              startNanos,
-                              spanFinisher)));
+              .thenApply(response -> {
+                CellReply reply = response.outcome().getReply();
+                DecimalQuoter converter =
+                    response.outcome().hasReply()
+                            && needsConversion(request.request(), reply, isFinalized)
+                        ? quoter
+                        : null;
+                return new Call.Result(
+                    // A conversion copies the body.
+                    reply.getBody().size() * (converter == null ? 1 : 2),
+                    () ->
+                        encodeTracedResponse(
+                            request.request(),
+                            convertDecimals(
+                                request.request(), response.toCellResponse(), converter),
+                            isFinalized,
+                            startNanos,
+                            spanFinisher));
+              });
         });
   }
 
-  /** An owner of 0.3.0 quotes no decimal, and a replay has the form of the first attempt. */
+  /**
+   * A replay has the form of the first attempt. An owner of 0.3.0 quotes no decimal, but a
+   * finalized fleet has no such owner.
+   */
+  private static boolean needsConversion(
+      CellRequest request, CellReply reply, boolean isFinalized) {
+    return !reply.getRejected()
+        && (reply.getReplayed() || (request.getQuoteDecimals() && !isFinalized));
+  }
+
   private static CellResponse convertDecimals(
       CellRequest request, CellResponse response, @Nullable DecimalQuoter quoter) {
-    CellReply reply = response.getReply();
-    if (quoter == null
-        || !response.hasReply()
-        || reply.getRejected()
-        || !(request.getQuoteDecimals() || reply.getReplayed())) {
+    if (quoter == null) {
       return response;
     }
+    CellReply reply = response.getReply();
     ByteString body =
         request.getQuoteDecimals()
             ? quoter.quoteDecimals(reply.getBody())

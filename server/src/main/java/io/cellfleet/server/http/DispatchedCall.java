@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,12 @@ record DispatchedCall(
   /** Encoded once, because every refusal takes CPU time from the admitted requests. */
   private static final FullHttpResponse OVERLOAD_RESPONSE =
       ConnectionProblems.OVERLOADED.toResponse();
+
+  /**
+   * A result of this size is encoded off the loops, and is sent in a task of its own. Hundreds of
+   * coalesced queries complete in one task of the event loop, which may also be their I/O loop.
+   */
+  private static final int MIN_LARGE_BODY_BYTES = 64 << 10;
 
   void submitToEventLoop() {
     if (!call.needsAdmission()) {
@@ -81,9 +88,23 @@ record DispatchedCall(
         server.resultBudget.needsReservation(result.bodyBytes())
             ? server.resultBudget.forceReserve(result.bodyBytes())
             : null;
+    if (result.bodyBytes() < MIN_LARGE_BODY_BYTES) {
+      deliverResponse(() -> encodeResult(result), reservation);
+    } else {
+      var _ =
+          server
+              .loop
+              .computeForClient(() -> encodeResult(result))
+              .exceptionally(DispatchedCall::reportInternalError)
+              .thenAccept(response -> deliverResponse(() -> response, reservation));
+    }
+  }
+
+  private void deliverResponse(
+      Supplier<FullHttpResponse> response, MemoryPool.@Nullable Reservation reservation) {
     responseExecutor.execute(() -> {
       try {
-        responseHandler.accept(encodeResult(result));
+        responseHandler.accept(response.get());
       } finally {
         if (reservation != null) {
           reservation.close();

@@ -5,13 +5,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.cell.execution.CellErrors;
+import io.cellfleet.core.cell.execution.RequestDeadline;
 import io.cellfleet.core.operations.history.ChangeFeed;
 import io.cellfleet.core.operations.history.FeedPage;
 import io.cellfleet.core.operations.history.FeedPosition;
 import io.cellfleet.core.operations.history.HistoryException;
+import io.cellfleet.core.operations.history.HistoryStatus;
 import io.cellfleet.core.spi.Scheduler;
 import io.cellfleet.core.spi.memory.MemoryPool;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
@@ -32,6 +35,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The change feed of the cell API, and the history's status in the admin API.
@@ -47,8 +52,13 @@ final class HistoryEndpoint {
 
   private static final Duration MAX_WAIT = Duration.ofSeconds(5);
 
-  /** A read that the store does not answer goes on, and keeps its share of the limit. */
-  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
+  /** Below the listener's timeout. The read goes on, and keeps its share of the limit. */
+  private static final Duration PAGE_TIMEOUT = RequestDeadline.RESPONSE_TIMEOUT.minusSeconds(1);
+
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A page with more JSON is encoded twice: for its length, and again while it is sent. */
+  private static final int MAX_BUFFERED_BYTES = 1 << 20;
 
   private static final Set<String> PARAMETER_NAMES =
       Set.of("cursor", "start", "type", "idPrefix", "wait");
@@ -69,16 +79,23 @@ final class HistoryEndpoint {
           HttpResponseStatus.SERVICE_UNAVAILABLE,
           "history_unavailable",
           "This node cannot read the history from the bucket in time");
+  private static final Problem PAGE_PENDING =
+      new Problem(
+          HttpResponseStatus.SERVICE_UNAVAILABLE,
+          "history_unavailable",
+          "This node is still reading the page from the bucket; repeat the request to get it");
 
   private final Node node;
   private final Scheduler scheduler;
   private final ResultBudget resultBudget;
+  private final PendingPages pendingPages;
   private int readCount;
 
   HistoryEndpoint(Node node, Scheduler scheduler, ResultBudget resultBudget) {
     this.node = node;
     this.scheduler = scheduler;
     this.resultBudget = resultBudget;
+    this.pendingPages = new PendingPages(scheduler);
   }
 
   Route findFeedRoute(String query) {
@@ -95,19 +112,31 @@ final class HistoryEndpoint {
       return new Problem(
           HttpResponseStatus.BAD_REQUEST, "invalid_argument", String.valueOf(failure.getMessage()));
     }
-    return (Route.Endpoint) _ -> serveRead(node, feed -> readPage(feed, position, maxWait));
+    return (Route.Endpoint)
+        _ ->
+            serveRead(
+                node,
+                feed -> awaitPage(position, () -> readPage(feed, position, maxWait), PAGE_TIMEOUT));
   }
 
   static CompletableFuture<FullHttpResponse> describeHistory(Node node) {
     return serveRead(
         node,
         feed ->
-            feed.readStatus()
-                .thenApply(status ->
-                    createJson(
-                        HistoryJson.describeStatus(status)
-                            .toString()
-                            .getBytes(StandardCharsets.UTF_8))));
+            feed.scope()
+                .limitWait(
+                    feed.readStatus()
+                        .thenApply(HistoryEndpoint::encodeStatus)
+                        .exceptionally(HistoryEndpoint::describeFailure)
+                        .thenApply(Optional::of),
+                    STATUS_TIMEOUT,
+                    Optional.<FullHttpResponse>empty())
+                .thenApply(response -> response.orElseGet(STORE_TIMEOUT::toResponse)));
+  }
+
+  private static FullHttpResponse encodeStatus(HistoryStatus status) {
+    return createJson(
+        HistoryJson.describeStatus(status).toString().getBytes(StandardCharsets.UTF_8));
   }
 
   private static Map<String, String> parseQuery(String query) {
@@ -161,6 +190,21 @@ final class HistoryEndpoint {
     };
   }
 
+  /** Continues an earlier request's read of {@code position}, or else starts {@code read}. */
+  CompletableFuture<FullHttpResponse> awaitPage(
+      FeedPosition position, Supplier<CompletableFuture<FullHttpResponse>> read, Duration timeout) {
+    CompletableFuture<FullHttpResponse> page = pendingPages.takePage(position).orElseGet(read);
+    CompletableFuture<FullHttpResponse> response = page.copy();
+    Scheduler.Timer timer =
+        scheduler.schedule(
+            timeout,
+            () -> {
+              pendingPages.addPage(position, page);
+              response.complete(PAGE_PENDING.toResponse());
+            });
+    return response.whenComplete((_, _) -> timer.cancel());
+  }
+
   private CompletableFuture<FullHttpResponse> readPage(
       ChangeFeed feed, FeedPosition position, Duration maxWait) {
     if (!node.isReady()) {
@@ -174,31 +218,53 @@ final class HistoryEndpoint {
     // A stopping node must not wait for long polls.
     return feed.readPage(position, () -> node.isReady() ? maxWait : Duration.ZERO)
         .thenCompose(this::encodePage)
+        .exceptionally(HistoryEndpoint::describeFailure)
         .whenComplete((_, _) -> readCount--);
   }
 
   /** {@code readCount} does not include the pages that wait for a slow consumer. */
   CompletableFuture<FullHttpResponse> encodePage(FeedPage page) {
-    MemoryPool.Reservation reservation = resultBudget.tryReserve(page.countBytes());
+    MemoryPool.Reservation reservation = tryReserve(page.countBytes());
     return reservation == null
         ? completedFuture(NO_MEMORY.toResponse())
         : scheduler
-            .compute(() -> createJson(HistoryJson.encodePage(page)))
-            .whenComplete((_, _) -> reservation.close());
+            .computeForClient(() -> createPageResponse(page, reservation))
+            .whenComplete((response, _) -> {
+              if (!(response instanceof StreamedResponse)) {
+                reservation.close();
+              }
+            });
+  }
+
+  private MemoryPool.@Nullable Reservation tryReserve(long bytes) {
+    MemoryPool.Reservation reservation = resultBudget.tryReserve(bytes);
+    if (reservation != null) {
+      return reservation;
+    }
+    pendingPages.removeCompletePages();
+    return resultBudget.tryReserve(bytes);
+  }
+
+  private static FullHttpResponse createPageResponse(
+      FeedPage page, MemoryPool.Reservation reservation) {
+    ByteString bufferedJson = ByteString.EMPTY;
+    long bodyBytes = 0;
+    for (var parts = new FeedPageEncoder(page); parts.hasNext(); ) {
+      ByteString part = parts.next();
+      bodyBytes += part.size();
+      if (bodyBytes <= MAX_BUFFERED_BYTES) {
+        bufferedJson = bufferedJson.concat(part);
+      }
+    }
+    return bodyBytes <= MAX_BUFFERED_BYTES
+        ? createJson(bufferedJson.toByteArray())
+        : Responses.createStreamedJson(new FeedPageEncoder(page), bodyBytes, reservation);
   }
 
   private static CompletableFuture<FullHttpResponse> serveRead(
       Node node, Function<ChangeFeed, CompletableFuture<FullHttpResponse>> read) {
     return node.findChangeFeed()
-        .map(feed ->
-            feed.scope()
-                .limitWait(
-                    read.apply(feed)
-                        .exceptionally(HistoryEndpoint::describeFailure)
-                        .thenApply(Optional::of),
-                    RESPONSE_TIMEOUT,
-                    Optional.<FullHttpResponse>empty())
-                .thenApply(response -> response.orElseGet(STORE_TIMEOUT::toResponse)))
+        .map(read)
         .orElseGet(() -> completedFuture(STORE_TIMEOUT.toResponse()));
   }
 

@@ -3,12 +3,13 @@ package io.cellfleet.server.http;
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.operations.history.FeedChange;
-import io.cellfleet.core.operations.history.FeedPage;
 import io.cellfleet.core.operations.history.HistoryStatus;
 import io.cellfleet.core.storage.state.ApplicationWrites;
 import io.cellfleet.executor.StateKeys;
 import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -24,19 +25,16 @@ public final class HistoryJson {
 
   private HistoryJson() {}
 
-  static byte[] encodePage(FeedPage page) {
-    return encodeValue(json -> {
-      json.writeStartObject().writeStringProperty("cursor", page.cursor());
-      page.completeTime()
-          .ifPresent(time -> json.writeStringProperty("completeTime", time.toString()));
-      json.writeArrayPropertyStart("changes");
-      page.changes().forEach(change -> writeChange(json, change));
-      json.writeEndArray().writeEndObject();
-    });
-  }
-
   public static byte[] encodeChange(FeedChange change) {
-    return encodeValue(json -> writeChange(json, change));
+    var body = new ByteArrayOutputStream();
+    try (JsonGenerator json = createGenerator(body)) {
+      writeChangeStart(json, change);
+      ApplicationWrites.iterateWrites(change.run())
+          .forEachRemaining(
+              write -> writeEntry(json, write, value -> json.writeRawValue(value.toStringUtf8())));
+      json.writeEndArray().writeEndObject();
+    }
+    return body.toByteArray();
   }
 
   public static ObjectNode describeStatus(HistoryStatus status) {
@@ -50,16 +48,12 @@ public final class HistoryJson {
         .put("latestTime", times.map(range -> range.upperEndpoint().toString()).orElse(null));
   }
 
-  private static byte[] encodeValue(Consumer<JsonGenerator> writer) {
-    var body = new ByteArrayOutputStream();
-    try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), body)) {
-      writer.accept(json);
-    }
-    return body.toByteArray();
+  static JsonGenerator createGenerator(OutputStream output) {
+    return JSON.createGenerator(ObjectWriteContext.empty(), output);
   }
 
-  /** Stored values are JSON already, so their numbers keep every digit. */
-  private static void writeChange(JsonGenerator json, FeedChange change) {
+  /** Writes {@code change} up to the start of its entries. */
+  static void writeChangeStart(JsonGenerator json, FeedChange change) {
     json.writeStartObject()
         .writeStringProperty("type", change.type())
         .writeStringProperty("id", change.id())
@@ -67,16 +61,24 @@ public final class HistoryJson {
         .writeStringProperty("time", change.time().toString())
         .writeBooleanProperty("reset", change.reset())
         .writeArrayPropertyStart("entries");
-    for (var write : ApplicationWrites.listWrites(change.run())) {
-      StateKeys.decodeStoredKey(write.getKey())
-          .ifPresent(key ->
-              json.writeStartObject()
-                  .writeStringProperty("state", key.name())
-                  .writeStringProperty("key", Objects.toString(key.mapKey(), null))
-                  .writeName("value")
-                  .writeRawValue(write.getValue().map(ByteString::toStringUtf8).orElse("null"))
-                  .writeEndObject());
-    }
-    json.writeEndArray().writeEndObject();
+  }
+
+  /**
+   * Writes one entry of a change. Stored values are JSON already, so {@code valueWriter} copies
+   * them, and their numbers keep every digit.
+   */
+  static void writeEntry(
+      JsonGenerator json,
+      Map.Entry<ByteString, Optional<ByteString>> write,
+      Consumer<ByteString> valueWriter) {
+    StateKeys.decodeStoredKey(write.getKey())
+        .ifPresent(key -> {
+          json.writeStartObject()
+              .writeStringProperty("state", key.name())
+              .writeStringProperty("key", Objects.toString(key.mapKey(), null))
+              .writeName("value");
+          write.getValue().ifPresentOrElse(valueWriter, json::writeNull);
+          json.writeEndObject();
+        });
   }
 }

@@ -75,8 +75,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     this.server = server;
     this.group = group;
     this.channel = channel;
-    this.writer = new ResponseWriter(server, channel, this::reportMemory);
+    this.writer = new ResponseWriter(server, channel, this::reportMemory, this::advancePipeline);
     this.pipeline = new RequestPipeline(server, group, this, channel, writer);
+  }
+
+  private void advancePipeline() {
+    pipeline.advancePipeline();
   }
 
   /** Returns whether further input can be dropped without decoding it. */

@@ -132,7 +132,10 @@ final class RequestPipeline {
   }
 
   void advancePipeline() {
-    while (channel.isWritable() && !unanswered.isEmpty() && !unanswered.element().dispatched) {
+    while (channel.isWritable()
+        && !writer.isStreamingBody()
+        && !unanswered.isEmpty()
+        && !unanswered.element().dispatched) {
       Exchange exchange = unanswered.element();
       switch (exchange.getRoute()) {
         case Problem problem when isOverloadRefusal(problem.status()) ->

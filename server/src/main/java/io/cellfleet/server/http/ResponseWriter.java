@@ -6,10 +6,12 @@ import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.LinuxSockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.ssl.SslHandler;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /**
  * The output of one connection, and the time at which it last made progress.
@@ -25,14 +27,24 @@ final class ResponseWriter {
   private final HttpServer server;
   private final DuplexChannel channel;
   private final Runnable completionListener;
+  private final Runnable streamEndListener;
   private long unreservedBytes;
   private int unsentCount;
   private boolean finishing;
+  private boolean streamingBody;
   private long lastProgressNanos = System.nanoTime();
   private long lastProgressWallMillis = System.currentTimeMillis();
 
-  /** {@code completionListener} runs whenever the write of a response has ended. */
-  ResponseWriter(HttpServer server, DuplexChannel channel, Runnable completionListener) {
+  /**
+   * {@code completionListener} runs whenever the write of a response has ended, and {@code
+   * streamEndListener} when {@link #isStreamingBody} has become false.
+   */
+  ResponseWriter(
+      HttpServer server,
+      DuplexChannel channel,
+      Runnable completionListener,
+      Runnable streamEndListener) {
+    this.streamEndListener = streamEndListener;
     this.completionListener = completionListener;
     this.server = server;
     this.channel = channel;
@@ -44,6 +56,11 @@ final class ResponseWriter {
 
   boolean hasUnsentResponses() {
     return unsentCount > 0;
+  }
+
+  /** Returns whether a body is incomplete, so that no other response may be sent. */
+  boolean isStreamingBody() {
+    return streamingBody;
   }
 
   /** Returns when the connection was accepted, or a response was last queued or sent. */
@@ -65,6 +82,11 @@ final class ResponseWriter {
     }
     int bodyBytes = response.content().readableBytes();
     String keepAlive = exchange.isKeepAliveDefault ? null : "keep-alive";
+    StreamedResponse streamed =
+        response instanceof StreamedResponse candidate && !exchange.isHead ? candidate : null;
+    if (streamed != null) {
+      streamed.retain();
+    }
     ByteBuf encoded;
     try {
       encoded =
@@ -77,6 +99,10 @@ final class ResponseWriter {
       // The client would take the next response for this one.
       channel.close();
       throw e;
+    }
+    if (streamed != null) {
+      streamBody(encoded, streamed, isLast);
+      return;
     }
     writeResponse(
         encoded,
@@ -91,11 +117,28 @@ final class ResponseWriter {
     writeResponse(encoded, countUnreserved(encoded), /* isLast= */ true);
   }
 
+  private void streamBody(ByteBuf head, StreamedResponse response, boolean isLast) {
+    streamingBody = true;
+    trackWrite(
+        () -> new BodyStream(channel, response.getParts(), this::recordProgress).startWriting(head),
+        () -> {
+          response.release();
+          streamingBody = false;
+          channel.eventLoop().execute(streamEndListener);
+        },
+        isLast);
+  }
+
   private void writeResponse(ByteBuf encoded, Runnable releaseBody, boolean isLast) {
+    trackWrite(() -> channel.writeAndFlush(encoded), releaseBody, isLast);
+  }
+
+  private void trackWrite(
+      Supplier<ChannelFuture> writeStarter, Runnable releaseBody, boolean isLast) {
     unsentCount++;
     finishing |= isLast;
-    channel
-        .writeAndFlush(encoded)
+    writeStarter
+        .get()
         .addListener(write -> {
           releaseBody.run();
           unsentCount--;

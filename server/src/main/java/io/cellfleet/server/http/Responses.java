@@ -1,5 +1,7 @@
 package io.cellfleet.server.http;
 
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.spi.memory.MemoryPool;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -7,6 +9,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
+import java.util.Iterator;
 
 /** Creates responses with the headers that all of them carry. */
 final class Responses {
@@ -25,6 +28,15 @@ final class Responses {
   static FullHttpResponse create(
       HttpResponseStatus status, CharSequence contentType, ByteBuf body) {
     return addHeaders(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body), contentType);
+  }
+
+  /** {@code parts} must yield exactly {@code bodyBytes}. */
+  static StreamedResponse createStreamedJson(
+      Iterator<ByteString> parts, long bodyBytes, MemoryPool.Reservation reservation) {
+    StreamedResponse response =
+        addHeaders(new StreamedResponse(parts, reservation), HttpHeaderValues.APPLICATION_JSON);
+    response.headers().set(CONTENT_LENGTH, Long.toString(bodyBytes));
+    return response;
   }
 
   static ProblemResponse createProblem(Problem problem, ByteBuf body) {

@@ -9,15 +9,21 @@ import io.cellfleet.api.CellContext;
 import io.cellfleet.api.Command;
 import io.cellfleet.api.Query;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ClusterVersionStatus;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.TransactionRunner;
 import io.cellfleet.server.testing.FakeNode;
 import io.cellfleet.server.testing.TestConfigs;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,9 +80,36 @@ final class DecimalResultTest extends HttpServerFixture {
   @ParameterizedTest
   @ValueSource(strings = {DEPOSIT, "GET /v1/cells/account/a/getBalance"})
   void quotesDecimalsOnlyOnRequest(String request) throws IOException {
+    // The result is that of an owner of 0.3.0.
+    node.clusterVersion = ClusterVersionStatus.getDefaultInstance();
+
     assertThat(fetchResponse(request, "", HEADER).body())
         .isEqualTo("{\"amount\":\"12345678901234567.89\",\"count\":2}");
     assertThat(fetchResponse(request, "").body()).isEqualTo(RESULT);
+  }
+
+  @Test
+  void doesNotParseFreshResultInFinalizedFleet() throws IOException {
+    assertThat(fetchResponse(DEPOSIT, "", HEADER).body()).isEqualTo(RESULT);
+  }
+
+  @Test
+  void encodesLargeResultOnNoLoop() throws IOException {
+    var threadName = new CompletableFuture<String>();
+    Supplier<FullHttpResponse> encoder =
+        () -> {
+          threadName.complete(Thread.currentThread().getName());
+          return Responses.createJson(HttpResponseStatus.OK, Unpooled.buffer(0));
+        };
+    Route.Handler handler =
+        _ ->
+            new Call(
+                /* needsAdmission= */ false,
+                _ -> completedFuture(new Call.Result(1 << 20, encoder)));
+    startServer(TestConfigs.HTTP_LIMITS, _ -> handler);
+
+    assertThat(fetchResponse("GET /", "").status()).isEqualTo(200);
+    assertThat(threadName.join()).startsWith("encoding");
   }
 
   @Test

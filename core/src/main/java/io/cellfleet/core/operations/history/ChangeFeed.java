@@ -7,12 +7,14 @@ import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.proto.ChangePosition;
 import io.cellfleet.core.proto.FeedCursor;
 import io.cellfleet.core.proto.SnapshotInfo;
+import io.cellfleet.core.shard.memory.MemoryBudget;
 import io.cellfleet.core.spi.memory.MemoryPlan;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Frames;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -26,19 +28,42 @@ import java.util.function.Supplier;
  * @param maxPageBytes bounds the changes of a page, and the objects that are read at once for it. A
  *     page takes a fixed number of round trips, so this also bounds one consumer's rate.
  */
-public record ChangeFeed(TaskScope scope, Bucket bucket, long maxPageBytes) {
+public record ChangeFeed(
+    TaskScope scope, Bucket bucket, long maxPageBytes, FeedReadLimiter limiter) {
   public static final long MIN_PAGE_BYTES = 4 << 20;
   public static final long MAX_PAGE_BYTES = 16 << 20;
 
   /** Stands for the object's key in the checksum of a cursor's frame. */
   private static final String CURSOR_KEY = "cursor";
 
-  /** Creates the feed of a node, whose pages are smaller if {@code memoryPlan} has a small heap. */
-  public ChangeFeed(TaskScope scope, Bucket bucket, MemoryPlan memoryPlan) {
+  /** Creates the feed of a process without cells. */
+  public ChangeFeed(TaskScope scope, Bucket bucket, long maxPageBytes) {
+    this(scope, bucket, maxPageBytes, Optional::empty);
+  }
+
+  /**
+   * Creates the feed of a node, whose pages are smaller if {@code memoryPlan} has a small heap.
+   *
+   * @param currentBudget yields the budget of the current incarnation's cells, if there is one
+   */
+  public ChangeFeed(
+      TaskScope scope,
+      Bucket bucket,
+      MemoryPlan memoryPlan,
+      Supplier<Optional<MemoryBudget>> currentBudget) {
     this(
         scope,
         bucket,
-        Math.clamp(memoryPlan.getOperationBufferBytes() / 8, MIN_PAGE_BYTES, MAX_PAGE_BYTES));
+        Math.clamp(memoryPlan.getOperationBufferBytes() / 8, MIN_PAGE_BYTES, MAX_PAGE_BYTES),
+        currentBudget);
+  }
+
+  private ChangeFeed(
+      TaskScope scope,
+      Bucket bucket,
+      long maxPageBytes,
+      Supplier<Optional<MemoryBudget>> currentBudget) {
+    this(scope, bucket, maxPageBytes, new FeedReadLimiter(scope, 2 * maxPageBytes, currentBudget));
   }
 
   /**
@@ -71,7 +96,7 @@ public record ChangeFeed(TaskScope scope, Bucket bucket, long maxPageBytes) {
   private CompletableFuture<FeedPage> readPage(
       HistoryView view, FeedCursor cursor, Supplier<Duration> maxWait) {
     return view.explainMissingObject(
-        new PageReader(view, cursor, maxPageBytes, maxWait).readPage(),
+        new PageReader(view, cursor, maxPageBytes, limiter, maxWait).readPage(),
         current -> PageReader.checkCursor(current, cursor));
   }
 

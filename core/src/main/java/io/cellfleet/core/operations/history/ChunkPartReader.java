@@ -34,6 +34,7 @@ final class ChunkPartReader {
   private final HistoryView view;
   private final FeedCursor cursor;
   private final CompletableFuture<Predicate<LogRecord>> isInSnapshot;
+  private final FeedReadLimiter limiter;
   private final List<CompletableFuture<PagePart>> parts = new ArrayList<>();
   private long remainingBytes;
 
@@ -42,10 +43,12 @@ final class ChunkPartReader {
       HistoryView view,
       FeedCursor cursor,
       CompletableFuture<Predicate<LogRecord>> isInSnapshot,
+      FeedReadLimiter limiter,
       long maxBytes) {
     this.view = view;
     this.cursor = cursor;
     this.isInSnapshot = isInSnapshot;
+    this.limiter = limiter;
     this.remainingBytes = maxBytes;
   }
 
@@ -90,7 +93,8 @@ final class ChunkPartReader {
                   .setManifestNumber(manifest.getNumber())
                   .setChunkIndex(index + 1)
                   .build();
-      parts.add(readPart(chunk, cursor.toBuilder().setPosition(next).build()));
+      FeedCursor nextCursor = cursor.toBuilder().setPosition(next).build();
+      parts.add(limiter.runRead(chunk.getChangeBytes(), () -> readPart(chunk, nextCursor)));
     }
     return true;
   }

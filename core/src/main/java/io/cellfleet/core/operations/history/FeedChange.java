@@ -27,7 +27,7 @@ public record FeedChange(
         UnsafeByteOperations.unsafeWrap(ApplicationWrites.extractRun(change).toByteArray()));
   }
 
-  /** Returns about the size of this change in memory or as JSON. */
+  /** Returns about the size of this change in memory. */
   long countBytes() {
     return OVERHEAD_BYTES + type.length() + id.length() + (long) run.size();
   }

@@ -11,7 +11,7 @@ import java.util.Optional;
  *     before that time
  */
 public record FeedPage(String cursor, List<FeedChange> changes, Optional<Instant> completeTime) {
-  /** Returns about the size of the changes in memory or as JSON. */
+  /** Returns about the size of the changes in memory. */
   public long countBytes() {
     return changes.stream().mapToLong(FeedChange::countBytes).sum();
   }

@@ -32,6 +32,7 @@ final class PageReader {
 
   private final TaskScope scope;
   private final long maxPageBytes;
+  private final FeedReadLimiter limiter;
   private final Supplier<Duration> maxWait;
   private final long startNanos;
   private final List<FeedChange> changes = new ArrayList<>();
@@ -42,11 +43,17 @@ final class PageReader {
   private @Nullable CompletableFuture<SnapshotCoverage> coverage;
   private @Nullable CompletableFuture<Void> confirmation;
 
-  PageReader(HistoryView view, FeedCursor cursor, long maxPageBytes, Supplier<Duration> maxWait) {
+  PageReader(
+      HistoryView view,
+      FeedCursor cursor,
+      long maxPageBytes,
+      FeedReadLimiter limiter,
+      Supplier<Duration> maxWait) {
     this.scope = view.store().scope();
     this.view = view;
     this.cursor = cursor;
     this.maxPageBytes = maxPageBytes;
+    this.limiter = limiter;
     this.maxWait = maxWait;
     this.startNanos = scope.readNanos();
   }
@@ -82,7 +89,7 @@ final class PageReader {
       return runStep(
           readCoverage()
               .thenCompose(shards ->
-                  new SnapshotPartReader(view.store(), snapshot, shards, cursor)
+                  new SnapshotPartReader(view.store(), snapshot, shards, cursor, limiter)
                       .readParts(maxPageBytes - pageBytes)));
     }
     if (findSnapshot(view, cursor)
@@ -96,7 +103,8 @@ final class PageReader {
               ? completedFuture(_ -> false)
               : readCoverage().thenApply(shards -> shards::containsRecord);
       return runStep(
-          new ChunkPartReader(view, cursor, isInSnapshot, maxPageBytes - pageBytes).readParts());
+          new ChunkPartReader(view, cursor, isInSnapshot, limiter, maxPageBytes - pageBytes)
+              .readParts());
     }
     if (!changes.isEmpty() || scope.hasElapsed(startNanos, maxWait.get())) {
       return finishPage();

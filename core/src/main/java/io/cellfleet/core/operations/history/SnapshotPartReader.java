@@ -19,7 +19,11 @@ import java.util.function.Function;
 
 /** Reads the cells of a snapshot that follow {@code cursor}, in parallel hash ranges. */
 record SnapshotPartReader(
-    HistoryStore store, SnapshotInfo snapshot, SnapshotCoverage coverage, FeedCursor cursor) {
+    HistoryStore store,
+    SnapshotInfo snapshot,
+    SnapshotCoverage coverage,
+    FeedCursor cursor,
+    FeedReadLimiter limiter) {
   private static final long RANGE_BYTES = 2 << 20;
 
   /** A record can hold 4 MiB of changes, but seldom does. */
@@ -51,14 +55,19 @@ record SnapshotPartReader(
       Range<Long> unreadHashes =
           ShardId.of(record).getHashRange().intersection(Range.atLeast(cursor.getSnapshotHash()));
       for (Range<Long> hashes : content.splitRange(unreadHashes, RANGE_BYTES)) {
-        remainingBytes -= content.countBytes(hashes);
+        long rangeBytes = content.countBytes(hashes);
+        remainingBytes -= rangeBytes;
         if (remainingBytes < 0 && !ranges.isEmpty()) {
           return ranges;
         }
         ranges.add(
-            reader
-                .readCells(content, hashes)
-                .thenCompose(cells -> store.scope().compute(() -> buildParts(cells, hashes))));
+            limiter.runRead(
+                rangeBytes,
+                () ->
+                    reader
+                        .readCells(content, hashes)
+                        .thenCompose(
+                            cells -> store.scope().compute(() -> buildParts(cells, hashes)))));
       }
     }
     return ranges;

@@ -18,7 +18,6 @@ import io.cellfleet.core.storage.layer.Layers;
 import io.cellfleet.core.storage.layer.ShardContent;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellId;
-import io.cellfleet.core.storage.state.CellPages;
 import io.cellfleet.core.storage.state.LoadedPage;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -180,10 +179,8 @@ public final class PageLoader {
     long horizonDateSeconds = horizon.getDateSeconds();
     CompletableFuture<Optional<CellChange>> merged =
         key.isPresent()
-            ? content
-                .readPage(layers, id, key.get(), Priority.RESTORE)
-                .thenCompose(
-                    pages -> scope.compute(() -> CellPages.mergePages(pages, horizonDateSeconds)))
+            ? content.readMergedPage(
+                scope, layers, id, key.get(), horizonDateSeconds, Priority.RESTORE)
             : content
                 .readMerged(scope, layers, Layers.toRange(id.hash()), horizon, Priority.RESTORE)
                 .thenApply(cells ->
@@ -200,6 +197,10 @@ public final class PageLoader {
                 CorruptObjectException.recoverWith(
                     layers.openLayer(layer, Priority.RESTORE), _ -> completedFuture(layer)))
         .thenApply(opened ->
-            opened.stream().mapToLong(layer -> LayerStore.countCellBytes(layer, hash, key)).sum());
+            opened.stream()
+                .mapToLong(layer -> LayerStore.countCellBytes(layer, hash, key))
+                .summaryStatistics())
+        .thenApply(
+            bytes -> key.isPresent() ? ShardContent.estimatePageReadBytes(bytes) : bytes.getSum());
   }
 }

@@ -16,9 +16,12 @@ import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.state.CellChanges;
 import io.cellfleet.core.storage.state.CellId;
+import io.cellfleet.core.storage.state.CellPages;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -96,19 +99,56 @@ public record ShardContent(List<Layer> layers, List<CellChange> laterChanges) {
   }
 
   /**
-   * Returns the changes of {@code cell}, oldest first and unmerged. Of a paged change, it returns
-   * the page that covers {@code dataKey}.
+   * Returns the page of {@code cell} that covers {@code dataKey}; see {@link CellPages#mergePages}.
+   * However many layers there are, memory holds only the merged page and one batch of layers.
    */
-  public CompletableFuture<List<CellChange>> readPage(
-      LayerStore store, CellId cell, ByteString dataKey, Priority priority) {
-    return Futures.flatMapAll(layers, layer -> store.readPage(layer, cell, dataKey, priority))
-        .thenApply(stored ->
-            Stream.concat(
-                    stored.stream(),
-                    laterChanges.stream()
-                        .filter(change ->
-                            change.getHash() == cell.hash() && CellId.of(change).equals(cell)))
-                .toList());
+  public CompletableFuture<Optional<CellChange>> readMergedPage(
+      TaskScope scope,
+      LayerStore store,
+      CellId cell,
+      ByteString dataKey,
+      long horizonDateSeconds,
+      Priority priority) {
+    // The caller has opened the layers to size its reservation. One that is no longer cached counts
+    // with all bytes that may belong to the cell.
+    List<List<Layer>> batches =
+        Batches.partitionByBytes(
+            layers,
+            layer ->
+                LayerStore.countCellBytes(
+                    store.findOpened(layer), cell.hash(), Optional.of(dataKey)),
+            BATCH_BYTES);
+    CompletableFuture<Optional<CellChange>> merged = completedFuture(Optional.empty());
+    for (List<Layer> batch : batches) {
+      merged =
+          merged.thenCompose(older ->
+              Futures.flatMapAll(batch, layer -> store.readPage(layer, cell, dataKey, priority))
+                  .thenCompose(
+                      pages -> scope.compute(() -> appendPages(older, pages, horizonDateSeconds))));
+    }
+    List<CellChange> laterPages =
+        laterChanges.stream()
+            .filter(change -> change.getHash() == cell.hash() && CellId.of(change).equals(cell))
+            .toList();
+    return laterPages.isEmpty()
+        ? merged
+        : merged.thenCompose(
+            older -> scope.compute(() -> appendPages(older, laterPages, horizonDateSeconds)));
+  }
+
+  /**
+   * Returns the most bytes that {@link #readMergedPage} holds at a time, if its layers have pages
+   * of {@code pageBytes}.
+   */
+  public static long estimatePageReadBytes(LongSummaryStatistics pageBytes) {
+    long largestBytes = Math.max(0, pageBytes.getMax());
+    return Math.min(pageBytes.getSum(), largestBytes + Math.max(largestBytes, BATCH_BYTES));
+  }
+
+  private static Optional<CellChange> appendPages(
+      Optional<CellChange> older, List<CellChange> newer, long horizonDateSeconds) {
+    return CellPages.mergePages(
+        Stream.concat(older.stream(), newer.stream()).toList(), horizonDateSeconds);
   }
 
   /**

@@ -14,6 +14,7 @@ import io.cellfleet.core.proto.Layer;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.spi.StoreRequest;
+import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.ownership.ShardId;
@@ -21,12 +22,15 @@ import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.testing.TestBytes;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -98,6 +102,45 @@ class CellFileTest {
     }
     assertThat(Iterables.getOnlyElement(readRange(file, Layers.toRange(large.getHash()))).getData())
         .isEqualTo(large.getData());
+  }
+
+  @Test
+  void readsPageOfOftenOverwrittenValueInBatches() {
+    ByteString key = ByteString.copyFromUtf8("key");
+    List<Layer> files = new ArrayList<>();
+    CellChange change = CellChange.getDefaultInstance();
+    for (int version = 1; version <= 12; version++) {
+      byte[] value = new byte[3 << 20];
+      value[0] = (byte) version;
+      change =
+          buildCell("cell", Map.of(key, Optional.of(ByteString.copyFrom(value)))).toBuilder()
+              .setPreviousVersion(version - 1)
+              .setVersion(version)
+              .build();
+      files.add(writeFile(List.of(change)));
+      environment.loop.awaitResult(reader.openLayer(files.getLast(), Priority.RESTORE));
+    }
+    // The first file does not become readable in the first second.
+    Set<String> readKeys = new HashSet<>();
+    environment.store.handler =
+        request -> {
+          String readKey = ((StoreRequest.GetRange) request).key();
+          readKeys.add(readKey);
+          return readKey.equals(files.getFirst().getKey())
+              ? new StoreResult.Throttled()
+              : environment.store.applyRequest(request);
+        };
+
+    var page =
+        new ShardContent(files, List.of())
+            .readMergedPage(environment.scope, reader, CellId.of(change), key, 0, Priority.RESTORE);
+
+    environment.loop.runFor(Duration.ofSeconds(1));
+    assertThat(readKeys).hasSize(2);
+
+    environment.store.handler = environment.store::applyRequest;
+    assertThat(environment.loop.awaitResult(page).orElseThrow().getData())
+        .isEqualTo(change.getData());
   }
 
   @ParameterizedTest
@@ -194,7 +237,9 @@ class CellFileTest {
   }
 
   private static CellChange buildCell(String id, Map<ByteString, Optional<ByteString>> entries) {
-    ByteBuffer run = ByteBuffer.allocate(400 * entries.size());
+    ByteBuffer run =
+        ByteBuffer.allocate(
+            entries.values().stream().mapToInt(value -> 100 + value.orElseThrow().size()).sum());
     entries.entrySet().stream()
         .sorted(Map.Entry.comparingByKey(ByteString.unsignedLexicographicalComparator()))
         .forEach(entry -> {
