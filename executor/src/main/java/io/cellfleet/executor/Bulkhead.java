@@ -23,10 +23,11 @@ import org.jspecify.annotations.Nullable;
  * back.
  *
  * <p>A method builds a value before it can reserve {@link ResultBudget} for it, so only the number
- * of workers bounds that memory. The methods that have recently built a large value therefore start
- * no call while they run for {@link #MAX_LARGE_VALUE_CELLS} cells, except that each may always run
- * for one. Cancelled calls do not count, so neither one slow cell nor stuck workers exclude the
- * other cells.
+ * of workers bounds that memory. The methods that have recently built a large value therefore run
+ * for {@link #MAX_LARGE_VALUE_CELLS} cells at a time, except that each may always run for one. A
+ * slow call lets a further cell start, but only while the values of all running calls would fit
+ * half of the budget. Cancelled calls do not count, so neither slow cells nor stuck workers exclude
+ * the other cells.
  */
 final class Bulkhead {
   static final int MAX_WORKERS_PER_TYPE = WorkerPool.MAX_WORKER_COUNT / 2;
@@ -37,14 +38,28 @@ final class Bulkhead {
   /** Longer than a call waits for the budget, and than a refused client's backoff. */
   private static final Duration LARGE_VALUE_RETENTION = Duration.ofSeconds(10);
 
-  private final Multiset<String> runningMethods = HashMultiset.create();
-  private final Set<Invocation> runningInvocations = new HashSet<>();
+  /** The largest value that a method has built recently, and when. */
+  private record LargeValue(long bytes, long nanos) {}
 
-  /** When each method last built a large value. */
-  private final Map<String, Long> largeValueNanosByMethod = new HashMap<>();
+  private final long maxValueBytes;
+  private final Duration slowCallDuration;
+  private final Multiset<String> runningMethods = HashMultiset.create();
+  private final Map<Invocation, Long> startNanosByInvocation = new HashMap<>();
+  private final Map<String, LargeValue> largeValuesByMethod = new HashMap<>();
 
   /** Has no empty queue. */
   private final Map<String, FairQueue<Invocation>> waitingByMethod = new LinkedHashMap<>();
+
+  /**
+   * Creates a bulkhead without calls.
+   *
+   * @param maxValueBytes bounds the large values that more than two cells may build at once
+   * @param slowCallDuration the running time after which a call is slow
+   */
+  Bulkhead(long maxValueBytes, Duration slowCallDuration) {
+    this.maxValueBytes = maxValueBytes;
+    this.slowCallDuration = slowCallDuration;
+  }
 
   /** Counts {@code invocation} as running, or queues it and returns false. */
   synchronized boolean startOrQueue(Invocation invocation) {
@@ -56,14 +71,19 @@ final class Bulkhead {
       return false;
     }
     runningMethods.add(method);
-    runningInvocations.add(invocation);
+    startNanosByInvocation.put(invocation, System.nanoTime());
     return true;
   }
 
   /** Returns the queued invocation, if any, that takes over the worker of {@code finished}. */
   synchronized @Nullable Invocation finishInvocation(Invocation finished) {
     runningMethods.remove(finished.getMethod().name());
-    runningInvocations.remove(finished);
+    startNanosByInvocation.remove(finished);
+    return pollStartable();
+  }
+
+  /** Counts a queued invocation as running and returns it, or returns null if none may start. */
+  synchronized @Nullable Invocation pollStartable() {
     if (waitingByMethod.isEmpty()) {
       return null;
     }
@@ -75,8 +95,21 @@ final class Bulkhead {
   }
 
   /** Limits the further calls of the method of {@code running}, which has built a large value. */
-  synchronized void recordLargeValue(Invocation running) {
-    largeValueNanosByMethod.put(running.getMethod().name(), System.nanoTime());
+  synchronized void recordLargeValue(Invocation running, long valueBytes) {
+    removeExpiredValues();
+    largeValuesByMethod.merge(
+        running.getMethod().name(),
+        new LargeValue(Math.min(valueBytes, maxValueBytes), System.nanoTime()),
+        (older, newer) ->
+            newer.bytes() < older.bytes()
+                    && newer.nanos() - older.nanos() < LARGE_VALUE_RETENTION.toNanos() / 2
+                ? older
+                : newer);
+  }
+
+  /** Returns whether the method of {@code running} occupies more workers than fast calls need. */
+  synchronized boolean hasManyCalls(Invocation running) {
+    return runningMethods.count(running.getMethod().name()) > MAX_LARGE_VALUE_CELLS;
   }
 
   synchronized List<Invocation> removeCancelledInvocations() {
@@ -96,27 +129,42 @@ final class Bulkhead {
       waitingByMethod.put(method, waiting);
     }
     runningMethods.add(method);
-    runningInvocations.add(next);
+    startNanosByInvocation.put(next, System.nanoTime());
     return next;
   }
 
   private boolean hasCapacity(String method) {
     return runningMethods.size() < MAX_WORKERS_PER_TYPE
         && runningMethods.count(method) < MAX_WORKERS_PER_METHOD
-        && !(largeValueNanosByMethod.containsKey(method) && exceedsLargeValueLimit(method));
+        && !(largeValuesByMethod.containsKey(method) && exceedsLargeValueLimit(method));
   }
 
   private boolean exceedsLargeValueLimit(String method) {
+    removeExpiredValues();
+    LargeValue value = largeValuesByMethod.get(method);
+    if (value == null || !runningMethods.contains(method)) {
+      return false;
+    }
+    long slowStartNanos = System.nanoTime() - slowCallDuration.toNanos();
+    Set<Invocation.CellKey> cells = new HashSet<>();
+    Set<Invocation.CellKey> promptCells = new HashSet<>();
+    long totalBytes = value.bytes();
+    for (Map.Entry<Invocation, Long> entry : startNanosByInvocation.entrySet()) {
+      Invocation running = entry.getKey();
+      LargeValue runningValue = largeValuesByMethod.get(running.getMethod().name());
+      if (runningValue != null && !running.isCancelled()) {
+        totalBytes += runningValue.bytes();
+        cells.add(running.getCell());
+        if (entry.getValue() - slowStartNanos > 0) {
+          promptCells.add(running.getCell());
+        }
+      }
+    }
+    return (totalBytes <= maxValueBytes ? promptCells : cells).size() >= MAX_LARGE_VALUE_CELLS;
+  }
+
+  private void removeExpiredValues() {
     long cutoffNanos = System.nanoTime() - LARGE_VALUE_RETENTION.toNanos();
-    largeValueNanosByMethod.values().removeIf(nanos -> nanos - cutoffNanos < 0);
-    return largeValueNanosByMethod.containsKey(method)
-        && runningMethods.contains(method)
-        && runningInvocations.stream()
-                .filter(running -> largeValueNanosByMethod.containsKey(running.getMethod().name()))
-                .filter(running -> !running.isCancelled())
-                .map(Invocation::getCell)
-                .distinct()
-                .count()
-            >= MAX_LARGE_VALUE_CELLS;
+    largeValuesByMethod.values().removeIf(value -> value.nanos() - cutoffNanos < 0);
   }
 }

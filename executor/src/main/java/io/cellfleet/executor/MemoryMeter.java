@@ -8,6 +8,7 @@ import io.cellfleet.core.storage.state.Table;
 import io.cellfleet.executor.codec.Json;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,7 @@ final class MemoryMeter implements StateSnapshot {
   /** Reads beyond the size of the cell repeat earlier ones, whose objects are usually garbage. */
   private long unreadBytes;
 
-  private Runnable largeValueListener = () -> {};
+  private LongConsumer largeValueListener = _ -> {};
   private long smallWorkingSetBytes;
   private long decodedBytes;
   private long elementBytes;
@@ -47,6 +48,7 @@ final class MemoryMeter implements StateSnapshot {
   private long resultBytes;
   private int resultCopyCount = 1;
   private long initialBudgetBytes;
+  private boolean hasConcurrentCalls;
   private boolean refused;
   private volatile boolean released;
   private volatile long requestedBytes;
@@ -115,23 +117,29 @@ final class MemoryMeter implements StateSnapshot {
 
   /**
    * Called before the method runs. It builds its result before it can reserve memory for it, so
-   * while the node has large results, it starts only if the heap has room.
+   * while the node has large results, or other calls of the method may hold its first large values,
+   * it starts only if the heap has room.
    */
   void waitForHeap() {
     if (Thread.currentThread() instanceof WorkerThread worker) {
       worker.getHeapGuard().startCall();
       initialBudgetBytes = budget.getReservedBytes();
-      if (initialBudgetBytes > 0) {
+      if (initialBudgetBytes > 0 || hasConcurrentCalls) {
         worker.getHeapGuard().waitForReserve(0);
       }
     }
   }
 
+  void setHasConcurrentCalls(boolean hasConcurrentCalls) {
+    this.hasConcurrentCalls = hasConcurrentCalls;
+  }
+
   /**
    * {@code listener} is called when the method has built a value that its reservation did not
-   * cover, and that the workers of a method cannot all hold at once.
+   * cover, and that the workers of a method cannot all hold at once. It gets the size, or {@code
+   * Long.MAX_VALUE} if that is unknown.
    */
-  void setLargeValueListener(Runnable listener) {
+  void setLargeValueListener(LongConsumer listener) {
     largeValueListener = listener;
   }
 
@@ -161,7 +169,7 @@ final class MemoryMeter implements StateSnapshot {
     } catch (InvocationAbortedError refusal) {
       // The rest of the result has an unknown size.
       if (resultBytes > decodedBytes) {
-        largeValueListener.run();
+        largeValueListener.accept(Long.MAX_VALUE);
       }
       throw refusal;
     }
@@ -201,7 +209,7 @@ final class MemoryMeter implements StateSnapshot {
   /** The reservation for the state that the method has read also covers a value made from it. */
   private void reportIfLarge(long valueBytes) {
     if (valueBytes - decodedBytes > budget.getLimitBytes() / Bulkhead.MAX_WORKERS_PER_METHOD) {
-      largeValueListener.run();
+      largeValueListener.accept(valueBytes);
     }
   }
 

@@ -29,6 +29,12 @@ public final class ProcessMemory {
   public static final long CONNECTION_BUFFER_BYTES =
       Math.clamp(HEAP_BYTES / 32, 4L << 20, 32L << 20);
 
+  /** The forwarded requests that wait for admission, from all peers. */
+  public static final long FORWARDED_REQUEST_BYTES = Math.max(HEAP_BYTES / 32, 4L << 20);
+
+  /** The unsent requests to all peers, above which a connection with a backlog takes no more. */
+  public static final long PEER_SEND_BUFFER_BYTES = Math.max(HEAP_BYTES / 16, 32L << 20);
+
   /** The verified scoped tokens of a node that accepts them. The maximum holds about 20,000. */
   public static final long TOKEN_CACHE_BYTES = Math.min(HEAP_BYTES / 32, 40L << 20);
 

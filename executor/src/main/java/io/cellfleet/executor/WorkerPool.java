@@ -4,6 +4,7 @@ import io.cellfleet.core.base.tenant.FairQueue;
 import io.cellfleet.core.spi.ExecutionResult;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -12,6 +13,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,7 @@ final class WorkerPool {
   private final Map<Invocation.CellKey, CellQueries> queriesByCell = new ConcurrentHashMap<>();
 
   private final Map<String, Bulkhead> bulkheadsByType = new ConcurrentHashMap<>();
+  private final Supplier<Bulkhead> bulkheadFactory;
   private final Executor eventLoop;
   private final BiConsumer<Invocation, ExecutionResult> resultHandler;
 
@@ -54,7 +57,7 @@ final class WorkerPool {
    */
   private final FairQueue<Invocation> runQueue = new FairQueue<>(/* quantum= */ 1);
 
-  /** Invocations that their bulkhead has admitted, and whose worker has then retired. */
+  /** Invocations that their bulkhead has admitted, and that have no worker yet. */
   private final Queue<Invocation> startedQueue = new ConcurrentLinkedQueue<>();
 
   private final ThreadPoolExecutor threads =
@@ -70,7 +73,11 @@ final class WorkerPool {
   private boolean wakeupScheduled;
 
   /** {@code resultHandler} is called on a worker, once per invocation that has not been dropped. */
-  WorkerPool(Executor eventLoop, BiConsumer<Invocation, ExecutionResult> resultHandler) {
+  WorkerPool(
+      Executor eventLoop,
+      Supplier<Bulkhead> bulkheadFactory,
+      BiConsumer<Invocation, ExecutionResult> resultHandler) {
+    this.bulkheadFactory = bulkheadFactory;
     this.eventLoop = eventLoop;
     this.resultHandler = resultHandler;
   }
@@ -143,7 +150,8 @@ final class WorkerPool {
     Invocation next = first;
     while (next != null && !threads.isShutdown()) {
       Invocation running = next;
-      running.getMeter().setLargeValueListener(() -> bulkhead.recordLargeValue(running));
+      running.getMeter().setLargeValueListener(bytes -> bulkhead.recordLargeValue(running, bytes));
+      running.getMeter().setHasConcurrentCalls(bulkhead.hasManyCalls(running));
       resultHandler.accept(next, next.runOnWorker());
       releaseQuerySlot(next);
       next = bulkhead.finishInvocation(next);
@@ -158,7 +166,7 @@ final class WorkerPool {
   }
 
   private Bulkhead getBulkhead(Invocation invocation) {
-    return bulkheadsByType.computeIfAbsent(invocation.getCell().type(), _ -> new Bulkhead());
+    return bulkheadsByType.computeIfAbsent(invocation.getCell().type(), _ -> bulkheadFactory.get());
   }
 
   private void releaseQuerySlot(Invocation invocation) {
@@ -196,6 +204,10 @@ final class WorkerPool {
     } else if (size < threads.getCorePoolSize()) {
       threads.setCorePoolSize(size);
       threads.setMaximumPoolSize(size);
+    }
+    // A call that has become slow frees a slot without finishing.
+    for (Bulkhead bulkhead : bulkheadsByType.values()) {
+      Optional.ofNullable(bulkhead.pollStartable()).ifPresent(startedQueue::add);
     }
     int waitingCount = startedQueue.size();
     synchronized (runQueue) {

@@ -92,6 +92,12 @@ class HeapGuardTest {
   }
 
   @Test
+  void startsNoCallOnAFullHeapBesideOtherCallsOfItsMethod() throws Exception {
+    assertThat(ChildJvm.runMain(HeapGuardTest.class, directory, "countNothing", "concurrent"))
+        .startsWith("OVERLOADED");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "KI-24: The JDK's code has no checks",
       withExceptions = AssertionError.class)
@@ -109,9 +115,10 @@ class HeapGuardTest {
     var runner = new TransactionRunner(Application.load(List.of(jar)), (_, _) -> {});
     CellRequest request = CellRequest.newBuilder().setType("heap").setMethod(arguments[1]).build();
     var budget = new ResultBudget(ProcessMemory.createDefaultPlan());
+    boolean hasConcurrentCalls = arguments.length > 2;
     List<byte[]> residentState = new ArrayList<>();
     if (request.getMethod().equals("countNothing")) {
-      var _ = budget.forceReserve(1 << 20);
+      var _ = budget.forceReserve(hasConcurrentCalls ? 0 : 1 << 20);
       fillHeap(residentState);
     }
     var state =
@@ -139,9 +146,9 @@ class HeapGuardTest {
             return Collections.emptyIterator();
           }
         };
-    var call =
-        new FutureTask<>(
-            () -> runner.runMeteredTransaction(request, new MemoryMeter(state, budget)));
+    var meter = new MemoryMeter(state, budget);
+    meter.setHasConcurrentCalls(hasConcurrentCalls);
+    var call = new FutureTask<>(() -> runner.runMeteredTransaction(request, meter));
     new WorkerThread(call).start();
     ExecutionResult result = call.get();
     residentState.clear();

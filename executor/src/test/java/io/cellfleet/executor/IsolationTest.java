@@ -110,7 +110,11 @@ class IsolationTest {
   void runsWaitingQueriesOfOneCellWhileEventLoopIsBusy() {
     var eventLoopTasks = new ArrayDeque<Runnable>();
     var results = new ConcurrentLinkedQueue<ExecutionResult>();
-    var workers = new WorkerPool(eventLoopTasks::add, (_, result) -> results.add(result));
+    var workers =
+        new WorkerPool(
+            eventLoopTasks::add,
+            () -> new Bulkhead(/* maxValueBytes= */ 0, Duration.ZERO),
+            (_, result) -> results.add(result));
     var runner = new TransactionRunner(application, (_, _) -> {});
     CellRequest query =
         CellRequest.newBuilder().setType("faulty").setId("1").setMethod("countEntries").build();

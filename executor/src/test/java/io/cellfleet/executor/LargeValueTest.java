@@ -149,9 +149,6 @@ class LargeValueTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "KI-5: A slow call counts although it has not built its value yet",
-      withExceptions = AssertionError.class)
   void twoSlowCellsDoNotExcludeOtherCells() {
     host.close();
     host = createHost(Duration.ofSeconds(3));
