@@ -367,7 +367,14 @@ public final class FleetNode implements Node {
     var lifecycle = new Lifecycle(environment, this::handleIncarnationEnd);
     var context =
         new IncarnationContext(config, environment, clock, counters, lifecycle, new Registry());
-    var next = new Incarnation(context, identity, history, finalized);
+    Incarnation next;
+    try {
+      next = new Incarnation(context, identity, history, finalized);
+    } catch (RuntimeException | Error failure) {
+      lifecycle.getScope().close();
+      predecessor.ifPresent(this::scheduleRejoin);
+      throw failure;
+    }
     incarnation = next;
     counters.increment(Counters.Event.INCARNATIONS_STARTED);
     if (config.schema().getMembersCount() == 0) {
@@ -386,24 +393,30 @@ public final class FleetNode implements Node {
     Incarnation ended = requireNonNull(incarnation);
     finalized |= ended.cluster.membership.isFinalizationKnown();
     incarnation = null;
-    ended.cells.subscriptions.failSubscriptions(NOT_JOINED.getError());
-    ended.cells.router.failPendingRequests(NOT_JOINED);
-    ended.dispatcher.failPendingRequests();
-    environment.executor().releaseResults();
-    environment.executor().getTaskExecutor().interruptAttempts();
+    // A step that fails is reported, and must not prevent the others or the rejoin.
+    List.<Runnable>of(
+            () -> ended.cells.subscriptions.failSubscriptions(NOT_JOINED.getError()),
+            () -> ended.cells.router.failPendingRequests(NOT_JOINED),
+            ended.dispatcher::failPendingRequests,
+            environment.executor()::releaseResults,
+            environment.executor().getTaskExecutor()::interruptAttempts)
+        .forEach(scope::runGuarded);
     if (drainRequested) {
       drained.complete(null);
     }
     if (stopRequested) {
       finishStop();
     } else {
-      String predecessor = ended.address.incarnation();
-      scope.spawn(
-          scope
-              .sleep(rejoinBackoff.computeNextDelay())
-              .thenCompose(_ -> scope.waitUntil(() -> !environment.executor().isExhausted()))
-              .thenRun(() -> startIncarnation(Optional.of(predecessor))));
+      scheduleRejoin(ended.address.incarnation());
     }
+  }
+
+  private void scheduleRejoin(String predecessor) {
+    scope.spawn(
+        scope
+            .sleep(rejoinBackoff.computeNextDelay())
+            .thenCompose(_ -> scope.waitUntil(() -> !environment.executor().isExhausted()))
+            .thenRun(() -> startIncarnation(Optional.of(predecessor))));
   }
 
   /** Ends all activity at once, as a crash does. No pending future completes afterwards. */

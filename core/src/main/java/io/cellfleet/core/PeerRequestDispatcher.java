@@ -16,9 +16,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Decodes and authorizes the requests of peers, and passes each to its registered handler. */
 final class PeerRequestDispatcher {
+  private static final Logger logger = LoggerFactory.getLogger(PeerRequestDispatcher.class);
+
   private static final int MAX_INLINE_PARSE_BYTES = 128 << 10;
 
   private final TaskScope scope;
@@ -86,7 +90,9 @@ final class PeerRequestDispatcher {
     input.enableAliasing(true);
     try {
       return PeerRequest.parseFrom(input);
-    } catch (IOException _) {
+    } catch (IOException failure) {
+      logger.warn(
+          "Ignoring a malformed peer request of size={}: {}", bytes.size(), failure.toString());
       return PeerRequest.getDefaultInstance();
     }
   }

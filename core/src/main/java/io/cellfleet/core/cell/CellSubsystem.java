@@ -90,7 +90,8 @@ public final class CellSubsystem {
             recovery.orphans::findRedirect);
     // The owner's admission limit exceeds that of any entry node, because a request that the owner
     // refuses has already cost a forward.
-    var admission = new AdmissionControl(config, shardState.backlog, memory, activity.monitor);
+    var admission =
+        new AdmissionControl(context.scope(), config, shardState.backlog, memory, activity.monitor);
     messageGate = new MessageGate();
     var workNotifier = new WorkNotifier();
     var runner =

@@ -15,6 +15,8 @@ import io.cellfleet.core.proto.LogBatch;
 import io.cellfleet.core.proto.LogDescriptor;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.WrittenLog;
+import io.cellfleet.core.spi.memory.MemoryPlan;
+import io.cellfleet.core.spi.memory.MemoryShare;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.DeletionQueue;
@@ -92,7 +94,8 @@ public final class LogHost {
    * A shared log also refuses appends at this many bytes of unreleased records, which a recovery of
    * this node would have to read.
    */
-  private static final long MAX_RETAINED_BYTES = 64 << 20;
+  private static final MemoryShare RETAINED_RECORDS =
+      new MemoryShare("a shared log's records", 1.0 / 4, 16L << 20, 64L << 20);
 
   private final TaskScope scope;
   private final Bucket bucket;
@@ -102,6 +105,7 @@ public final class LogHost {
   private final Membership membership;
   private final Counters counters;
   private final Supplier<Duration> sharedLogInterval;
+  private final long maxRetainedBytes;
 
   /** Indexed by log number. Of the shared logs, only the last can be open. */
   private final List<HostedLog> logs = new ArrayList<>();
@@ -119,6 +123,7 @@ public final class LogHost {
       DeletionQueue deletions,
       Membership membership,
       Counters counters,
+      MemoryPlan memoryPlan,
       Supplier<Duration> sharedLogInterval,
       Consumer<String> endIncarnation) {
     this.scope = scope;
@@ -128,6 +133,7 @@ public final class LogHost {
     this.deletions = deletions;
     this.membership = membership;
     this.counters = counters;
+    this.maxRetainedBytes = memoryPlan.computeBytes(RETAINED_RECORDS);
     this.sharedLogInterval = sharedLogInterval;
     addLog(
         describeOwnLog(lease.getIncarnation()),
@@ -238,7 +244,7 @@ public final class LogHost {
     if (request.getLogNumber() > 0
         && !request.getBarrier()
         && (log.getWriter().getUnconfirmedBytes() >= MAX_UNCONFIRMED_BYTES
-            || log.getRetainedBytes() >= MAX_RETAINED_BYTES)) {
+            || log.getRetainedBytes() >= maxRetainedBytes)) {
       return completedFuture(AppendOutcome.OVERLOADED);
     }
     if (fencedClients.contains(batch.getIncarnation())) {
@@ -291,10 +297,20 @@ public final class LogHost {
                         .thenAccept(clientLease ->
                             log.releaseRecords(
                                 client, LeaseStore.getReleasedSequence(clientLease))),
-                    _ -> {}))
+                    corruption ->
+                        logger.warn(
+                            "Cannot release the records of client={}: {}",
+                            client,
+                            corruption.getMessage())))
         .thenRun(() -> {
+          var clients = log.listLaggingClients(membership.scaleInterval(MAX_FLOOR_AGE));
           if (log.getDescriptor().getNumber() > 0
-              && !log.listLaggingClients(membership.scaleInterval(MAX_FLOOR_AGE)).isEmpty()) {
+              && !clients.isEmpty()
+              && !log.getWriter().isStopped()) {
+            logger.warn(
+                "Stopping shared log {}, because clients={} have not released their records",
+                log.getDescriptor().getNumber(),
+                clients);
             log.getWriter().stop();
           }
         });

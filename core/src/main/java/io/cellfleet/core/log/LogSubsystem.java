@@ -74,6 +74,7 @@ public final class LogSubsystem {
             storage.deletions,
             membership,
             counters,
+            context.memoryPlan(),
             election::getMinSegmentInterval,
             lifecycle::endIncarnation);
     client = new LogClient(host, membership, cluster.peers);

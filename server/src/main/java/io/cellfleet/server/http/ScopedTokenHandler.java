@@ -130,7 +130,14 @@ final class ScopedTokenHandler extends ChannelInboundHandlerAdapter {
     isVerifying = true;
     setWaitingBytes(context, waitingBytes + estimateBytes(request));
     context.channel().config().setAutoRead(false);
-    var _ = verified.thenAcceptAsync(scoped -> resumeInput(context, scoped), context.executor());
+    var _ =
+        verified
+            .thenAcceptAsync(scoped -> resumeInput(context, scoped), context.executor())
+            .exceptionally(failure -> {
+              // The connection logs the failure and closes. Otherwise it would never read again.
+              context.fireExceptionCaught(failure);
+              return null;
+            });
   }
 
   /** Returns the address that the last proxy has appended. A client can invent the earlier ones. */

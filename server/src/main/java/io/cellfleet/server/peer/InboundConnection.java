@@ -49,6 +49,10 @@ final class InboundConnection extends FramedConnection {
   private final Node node;
   private final ByteString localCertificate;
   private final ResultBudget resultBudget;
+
+  /** The forwarded requests of all connections that are in {@code admissionQueue}. */
+  private final MemoryPool queuedRequests;
+
   private final Queue<QueuedResponse> queuedResponses = new ArrayDeque<>();
   private @Nullable Handshake handshake;
   private boolean helloRejected;
@@ -61,13 +65,15 @@ final class InboundConnection extends FramedConnection {
       AdmissionQueue admissionQueue,
       Node node,
       ByteString localCertificate,
-      ResultBudget resultBudget) {
+      ResultBudget resultBudget,
+      MemoryPool queuedRequests) {
     super(loop, channel);
     this.pauseDetector = pauseDetector;
     this.admissionQueue = admissionQueue;
     this.node = node;
     this.localCertificate = localCertificate;
     this.resultBudget = resultBudget;
+    this.queuedRequests = queuedRequests;
   }
 
   @Override
@@ -106,10 +112,12 @@ final class InboundConnection extends FramedConnection {
       requireType(frame, Frame.Type.REQUEST);
       var request = new InboundRequest(frame, handshake.target().incarnation());
       OptionalInt tenantHash = ForwardMessages.findTenantHash(frame.payload());
-      if (tenantHash.isPresent()) {
+      if (tenantHash.isEmpty()) {
+        request.start(OverloadShedder.NO_PERMIT);
+      } else if (request.tryReserve()) {
         admissionQueue.submitRequest(AdmissionQueue.Source.PEER, tenantHash.getAsInt(), request);
       } else {
-        request.start(OverloadShedder.NO_PERMIT);
+        request.refuse();
       }
     }
   }
@@ -193,20 +201,29 @@ final class InboundConnection extends FramedConnection {
     private final Frame frame;
     private final String incarnation;
     private final long receivedNanos = System.nanoTime();
+    private final MemoryPool.Reservation reservation = queuedRequests.openReservation();
 
     InboundRequest(Frame frame, String incarnation) {
       this.frame = frame;
       this.incarnation = incarnation;
     }
 
+    /** A request must leave its own size available, so large ones do not exclude small ones. */
+    boolean tryReserve() {
+      long bytes = Math.min(frame.payload().size(), queuedRequests.getCapacityBytes() / 2);
+      return reservation.growOrClose(bytes, /* minAvailableBytes= */ bytes);
+    }
+
     @Override
     public void start(OverloadShedder.Permit permit) {
+      reservation.close();
       pauseDetector.dispatchUnlessPaused(
           channel, () -> deliverRequest(frame, incarnation, System.nanoTime() - receivedNanos));
     }
 
     @Override
     public void refuse() {
+      reservation.close();
       if (channel.isOpen()) {
         sendResponse(frame.callId(), ForwardMessages.OVERLOAD_RESPONSE);
       }

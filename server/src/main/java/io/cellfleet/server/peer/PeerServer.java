@@ -1,6 +1,8 @@
 package io.cellfleet.server.peer;
 
 import io.cellfleet.core.Node;
+import io.cellfleet.core.spi.memory.MemoryPool;
+import io.cellfleet.executor.ProcessMemory;
 import io.cellfleet.executor.ResultBudget;
 import io.cellfleet.server.eventloop.AdmissionQueue;
 import io.cellfleet.server.eventloop.Listener;
@@ -37,6 +39,7 @@ public final class PeerServer {
       ResultBudget resultBudget)
       throws IOException {
     PeerTls tls = PeerTls.getInstance();
+    var queuedRequests = new MemoryPool(ProcessMemory.FORWARDED_REQUEST_BYTES);
     var listener =
         new Listener(
             loop,
@@ -51,7 +54,8 @@ public final class PeerServer {
                         admissionQueue,
                         node.resultNow(),
                         tls.getLocalCertificate(),
-                        resultBudget)
+                        resultBudget,
+                        queuedRequests)
                     .installHandlers(tls.createTargetHandler(channel));
               } else {
                 channel.close();

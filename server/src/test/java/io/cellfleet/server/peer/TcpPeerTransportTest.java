@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
@@ -281,6 +282,31 @@ final class TcpPeerTransportTest {
 
     assertThat(callPeer(proxied)).isInstanceOf(NotSent.class);
     assertThat(buffered.join()).isInstanceOf(Indeterminate.class);
+  }
+
+  @Test
+  void totalBacklogLimitsOnlyConnectionsThatHaveOne() {
+    var limited =
+        new TcpPeerTransport(
+            callerLoop,
+            TestConfigs.createPauseDetector(callerLoop),
+            callerBudget,
+            /* maxTotalBytes= */ 3 << 20);
+    ByteString large = createBytes(2 << 20);
+
+    // Nothing is sent during one task of the loop.
+    List<CompletableFuture<PeerResult>> results =
+        CompletableFuture.supplyAsync(
+                () ->
+                    Stream.of(proxied, proxied, proxied, direct, direct)
+                        .map(target -> limited.call(target, Channel.INTERACTIVE, large, LONG))
+                        .toList(),
+                callerLoop)
+            .join();
+
+    assertThat(results)
+        .map(result -> result.join() instanceof NotSent)
+        .containsExactly(false, false, true, false, true);
   }
 
   @Test

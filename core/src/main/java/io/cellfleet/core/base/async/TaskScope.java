@@ -104,14 +104,14 @@ public final class TaskScope {
         Duration.ofNanos(Math.max(0, sinceNanos + delay.toNanos() - readNanos())), task);
   }
 
-  /** Runs {@code task} now, unless the scope is closed, and reports its exception. */
+  /** Runs {@code task} now, unless the scope is closed, and reports its exception or error. */
   public void runGuarded(Runnable task) {
     if (closed) {
       return;
     }
     try {
       task.run();
-    } catch (RuntimeException failure) {
+    } catch (RuntimeException | Error failure) {
       reportFailure(failure);
     }
   }
@@ -133,12 +133,12 @@ public final class TaskScope {
     return limited.whenComplete((_, _) -> timer.cancel());
   }
 
-  /** Runs {@code task} at jittered intervals. */
+  /** Runs {@code task} at jittered intervals, also after a failure that leaves the scope open. */
   public void repeat(Duration interval, Runnable task) {
     schedule(
         alignDelay(addJitter(interval)),
         () -> {
-          task.run();
+          runGuarded(task);
           repeat(interval, task);
         });
   }

@@ -1,5 +1,6 @@
 package io.cellfleet.core.cell.execution;
 
+import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.base.tenant.TenantUsage;
 import io.cellfleet.core.proto.CellRequest;
@@ -20,6 +21,7 @@ public final class AdmissionControl {
 
   private final BacklogBudget backlog;
 
+  private final TaskScope scope;
   private final MemoryBudget memory;
   private final ActivityMonitor activity;
   private final long maxArgumentBytes;
@@ -27,7 +29,12 @@ public final class AdmissionControl {
   private final TenantUsage argumentBytes = new TenantUsage();
 
   public AdmissionControl(
-      NodeConfig config, BacklogBudget backlog, MemoryBudget memory, ActivityMonitor activity) {
+      TaskScope scope,
+      NodeConfig config,
+      BacklogBudget backlog,
+      MemoryBudget memory,
+      ActivityMonitor activity) {
+    this.scope = scope;
     this.memory = memory;
     this.activity = activity;
     this.backlog = backlog;
@@ -57,24 +64,24 @@ public final class AdmissionControl {
     long bytes = countArgumentBytes(invocation.request());
     invocations.addAmount(tenantHash, 1);
     argumentBytes.addAmount(tenantHash, bytes);
-    var _ =
+    scope.spawn(
         invocation
             .response()
             .thenAccept(answer -> {
-              activity.countResponse(answer.getResponse());
               invocations.addAmount(tenantHash, -1);
+              argumentBytes.addAmount(tenantHash, -bytes);
+              activity.countResponse(answer.getResponse());
               activity.recordRequest(
                   invocation.cellId(),
                   invocation.request().getCommand(),
                   invocation.arrivalNanos(),
                   RequestDeadline.ROUTING_TIMEOUT);
-              argumentBytes.addAmount(tenantHash, -bytes);
               activity.recordResponse(
                   invocation.request(),
                   invocation.attempt().getCellHash(),
                   answer.getResponse(),
                   invocation.arrivalNanos());
-            });
+            }));
     return true;
   }
 

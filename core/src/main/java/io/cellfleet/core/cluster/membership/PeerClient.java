@@ -23,6 +23,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends typed requests to peers, on the path that {@link LinkMonitor} has chosen for each.
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * BucketChallenger}. Without that proof it is unreachable, unless a relay has proved it.
  */
 public final class PeerClient {
+  private static final Logger logger = LoggerFactory.getLogger(PeerClient.class);
+
   /** The timeout of a small request that the peer answers without waiting for anything. */
   public static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(1);
 
@@ -288,7 +292,9 @@ public final class PeerClient {
   private static PeerResponse parseResponse(ByteString response) {
     try {
       return PeerResponse.parseFrom(response);
-    } catch (InvalidProtocolBufferException _) {
+    } catch (InvalidProtocolBufferException failure) {
+      logger.warn(
+          "Ignoring a malformed peer response of size={}: {}", response.size(), failure.toString());
       return PeerResponse.getDefaultInstance();
     }
   }

@@ -10,6 +10,7 @@ import io.cellfleet.core.proto.PendingRecovery;
 import io.cellfleet.core.shard.keys.KeyIndex;
 import io.cellfleet.core.shard.ownership.RouteTable;
 import io.cellfleet.core.shard.recovery.ClaimPreparer.ClaimBasis;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.layer.LayerStore;
 import io.cellfleet.core.storage.layer.Layers;
 import io.cellfleet.core.storage.lease.LeaseStore;
@@ -141,9 +142,13 @@ final class ClaimPrefetcher {
               prepares ? read.thenCompose(basis -> preparer.prepareClaim(basis, owner)) : read,
               prepares));
       var _ =
-          read.thenCompose(
-              basis -> keys.preloadFilters(shard, basis.record().value().getKeys().getRunsList()));
-      var _ = read.thenAccept(basis -> prefetchLayers(basis.record().value()));
+          CorruptObjectException.logOtherFailure(
+              read.thenCompose(basis ->
+                  keys.preloadFilters(shard, basis.record().value().getKeys().getRunsList())),
+              "preload_key_filters");
+      var _ =
+          CorruptObjectException.logOtherFailure(
+              read.thenAccept(basis -> prefetchLayers(basis.record().value())), "prefetch_layers");
     }
   }
 

@@ -187,7 +187,8 @@ public final class LogRecovery {
                 (records, _) -> records);
     return fence.thenCompose(result -> {
       if (result instanceof CasResult.Conflict<Lease>) {
-        return collected.handle((_, _) -> Optional.empty());
+        return CorruptObjectException.logOtherFailure(collected, "collect_records")
+            .thenApply(_ -> Optional.empty());
       }
       takeover.shareLogs();
       return collected

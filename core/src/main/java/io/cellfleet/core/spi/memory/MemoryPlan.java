@@ -80,10 +80,17 @@ public final class MemoryPlan {
    * alone.
    */
   public synchronized long addShare(MemoryShare share) {
-    long bytes =
-        share.computeBytes(heapBytes - Math.max(cellBytes, computeDefaultCellBytes(heapBytes)));
+    long bytes = computeBytes(share);
     bytesByName.put(share.name(), bytes);
     return bytes;
+  }
+
+  /**
+   * Returns the size of {@code share} without adding it, for a buffer that is rarely full and so
+   * uses what no share claims.
+   */
+  public long computeBytes(MemoryShare share) {
+    return share.computeBytes(heapBytes - Math.max(cellBytes, computeDefaultCellBytes(heapBytes)));
   }
 
   /** Adds {@code share}, and returns an empty pool of its size. */

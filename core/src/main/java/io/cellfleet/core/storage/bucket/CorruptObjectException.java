@@ -8,9 +8,13 @@ import io.cellfleet.core.base.async.Futures;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An object that must exist is missing, damaged or unreadable. The message names its key. */
 public final class CorruptObjectException extends RuntimeException {
+  private static final Logger logger = LoggerFactory.getLogger(CorruptObjectException.class);
+
   private static final long serialVersionUID = 1;
 
   private final String key;
@@ -60,6 +64,20 @@ public final class CorruptObjectException extends RuntimeException {
           handler.accept(corruption);
           return completedFuture(null);
         });
+  }
+
+  /**
+   * Observes an {@code operation} whose result nobody needs. Damage is reported by whoever needs
+   * the object, but any other failure is a defect, and is logged.
+   */
+  public static CompletableFuture<Void> logOtherFailure(
+      CompletableFuture<?> future, String operation) {
+    return future.handle((_, failure) -> {
+      if (failure != null && !(Futures.unwrapFailure(failure) instanceof CorruptObjectException)) {
+        logger.error("The optional operation={} failed", operation, failure);
+      }
+      return null;
+    });
   }
 
   @Override
