@@ -3,7 +3,7 @@
 **Decision.** Statuses carry each node's wall clock. `StoreClock` widens its [interval](cell-time.md) to the median of those clocks, so an
 alarm is due only once the `Date` and the median have both passed it. While the two differ by over 5 s, the `Date` is *disputed*, and cell code
 gets no time. A node that is disputed while most of its peers are not is an *outlier*: it expires no idempotency record, enters the
-state `wrong_date`, and gives its shards away. With fewer than three members nothing has changed.
+state `wrong_date`, and gives its shards away. Fleets of one or two members got [their own rule](bugs/wakeups/small-fleet-date.md) later.
 
 ## Problem
 

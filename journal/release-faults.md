@@ -43,7 +43,7 @@ CI's 26 methods ran at eb49cd6f, for safety only: 24 passed. Both failures were 
 
 A later run of CI, at 295e568a and about 50% steal, failed `ClockScenarios`: a cell's time was 5,287 ms after its request's end, against a limit of 5,000. No alarm was early. Two nodes of that scenario have monotonic clocks at ten times the
 speed, so a stall of half a second between a `Date` header and its use explains it. That is by reading: I did not find out whether the header's interval or the median of the wall clocks was ahead. Neither the test nor the product
-was changed, and it is [KI-36](../docs/known-issues.md#ki-36).
+was changed, and it is [KI-36](bugs/wakeups/fast-clock-time-ahead.md).
 
 ## Second run, on the release candidate
 

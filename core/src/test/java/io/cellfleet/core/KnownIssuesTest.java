@@ -88,9 +88,6 @@ class KnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "KI-3: Fewer than three wall clocks cannot outvote the Date",
-      withExceptions = AssertionError.class)
   void firesNoAlarmEarlyIfStoreDateOfSingleNodeStaysAhead() {
     TestNode node = startNodeWithShards();
     long dueSeconds = environment.store.getDateSeconds() + 3_600;

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.spi.ExecutionResult;
-import io.cellfleet.core.testing.InMemoryStore;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
 import java.util.List;
@@ -90,7 +89,7 @@ class RestartTest {
   }
 
   @Test
-  void dateIsUnconfirmedAfterSuspensionOfBothClocks() {
+  void dateIsUnconfirmedAfterSuspensionOfBothClocksUntilWallClockIsCorrected() {
     environment.cellMethod = RestartTest::readTime;
     FleetNode node = startNode(Duration.ofSeconds(5));
     for (int second = 0; second < 5; second++) {
@@ -100,26 +99,28 @@ class RestartTest {
     environment.store.dateOffsetSeconds = 3_600;
     environment.loop.runFor(Duration.ofSeconds(2));
 
-    int unconfirmedCount = 0;
+    // A store whose clock has jumped ahead gives a single node the same input.
     for (int second = 0; second < 120; second++) {
-      long trueDateSeconds = environment.store.getDateSeconds();
       awaitResult(sendCommand(node, "cell", 1), Duration.ofSeconds(1));
-      CellRequest executed = environment.lastExecutedRequest;
-      if (executed.getDateUnconfirmed()) {
-        unconfirmedCount++;
-      } else {
-        assertThat(executed.getDateSeconds()).isBetween(trueDateSeconds, trueDateSeconds + 3);
-      }
+      assertThat(environment.lastExecutedRequest.getDateUnconfirmed()).isTrue();
     }
-    assertThat(unconfirmedCount).isBetween(1, 100);
+
+    // The store's Date follows the loop's wall clock, so this changes only the node's.
+    environment.loop.wallOffsetMillis += 3_600_000;
+    environment.store.dateOffsetSeconds = 0;
+    environment.loop.runFor(Duration.ofSeconds(3));
+    long trueDateSeconds = environment.store.getDateSeconds();
+    awaitResult(sendCommand(node, "cell", 1), Duration.ofSeconds(1));
+
+    assertThat(environment.lastExecutedRequest.getDateUnconfirmed()).isFalse();
+    assertThat(environment.lastExecutedRequest.getDateSeconds())
+        .isBetween(trueDateSeconds, trueDateSeconds + 3);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {86_400, -86_400})
   void wallClockConfirmsCorrectedStoreDate(long errorSeconds) {
     environment.cellMethod = RestartTest::readTime;
-    environment.loop.wallOffsetMillis = InMemoryStore.INITIAL_DATE_SECONDS * 1_000;
-    environment.store.dateOffsetSeconds = -InMemoryStore.INITIAL_DATE_SECONDS;
     FleetNode node = startNode(Duration.ofSeconds(5));
     environment.store.dateOffsetSeconds += errorSeconds;
     for (int second = 0; second < 20; second++) {

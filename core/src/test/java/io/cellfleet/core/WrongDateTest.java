@@ -133,6 +133,50 @@ class WrongDateTest {
     assertAlarmsFireAt(dueSeconds);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 4", "1, 20", "1, 7200", "2, 4", "2, 20", "2, 7200"})
+  void firesAlarmsOnTimeIfStoreDateOfSmallFleetStaysAhead(int nodeCount, long offsetSeconds) {
+    long dueSeconds = setAlarms(startNodes(nodeCount).getFirst());
+
+    environment.store.dateOffsetSeconds = offsetSeconds;
+
+    assertAlarmsFireAt(dueSeconds);
+  }
+
+  @Test
+  void firesAlarmsOnTimeIfSingleNodeStartsWithDateAhead() {
+    TestNode first = startNodes(1).getFirst();
+    long dueSeconds = setAlarms(first);
+    first.stop();
+
+    TestNode second = createNode("second", 600, /* wallOffsetSeconds= */ 0).start();
+
+    assertThat(readTime(second, "cart0").getError().getCode()).isEqualTo("time_unavailable");
+    assertAlarmsFireAt(dueSeconds);
+  }
+
+  @Test
+  void firesAlarmsOnTimeIfStoreDateJumpsWithWallClockOfOneOfTwoNodes() {
+    List<TestNode> nodes = startNodes(2);
+    long dueSeconds = setAlarms(nodes.getFirst());
+
+    nodes.getLast().wallOffsetSeconds = 600;
+    environment.store.dateOffsetSeconds = 600;
+
+    assertAlarmsFireAt(dueSeconds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_600, -3_600})
+  void secondNodeServesIfItStartsWithWrongWallClock(long wallOffsetSeconds) {
+    TestNode entry = startNodes(1).getFirst();
+    TestNode joining = createNode("joining", 0, wallOffsetSeconds).start();
+    fleet.runSeconds(60);
+
+    assertThat(joining.node.getReport().ownedShards()).isNotEmpty();
+    assertAlarmsFireAt(setAlarms(entry));
+  }
+
   @Test
   void keepsIdempotencyKeysWhileStoreDateIsDaysAheadForAllNodes() {
     TestNode entry = startNodes(3).getFirst();
@@ -156,7 +200,16 @@ class WrongDateTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 3600", "2, 3600", "2, -3600", "3, 3600", "3, -3600", "4, 3600", "4, -3600"})
+  @CsvSource({
+    "1, 3600",
+    "1, -3600",
+    "2, 3600",
+    "2, -3600",
+    "3, 3600",
+    "3, -3600",
+    "4, 3600",
+    "4, -3600"
+  })
   void servesBesideOneWrongWallClock(int nodeCount, long wallOffsetSeconds) {
     List<TestNode> nodes = startNodes(nodeCount);
 

@@ -192,7 +192,7 @@ public final class RecordArchiver {
    * clocks check the store's time, this node's own wall clock does.
    */
   private long getPastSeconds() {
-    long storeSeconds = storage.bucket.getEarliestSeconds();
+    long storeSeconds = storage.bucket.getEpochSeconds();
     return isJoined.getAsBoolean()
         ? storeSeconds
         : Math.min(storeSeconds, scope.readWallMillis() / 1_000);

@@ -12,6 +12,7 @@ import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.CellExecutor;
+import io.cellfleet.core.spi.Clock;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.NodeEnvironment;
 import io.cellfleet.core.spi.PeerResult;
@@ -56,19 +57,35 @@ public final class TestEnvironment {
     random = new SplittableRandom(seed);
     store = new InMemoryStore(loop, random);
     services =
-        new NodeEnvironment(
-            loop,
-            loop,
-            random,
-            store,
-            (_, _, _, _) -> loop.compute(PeerResult.Gone::new),
-            (request, _) -> {
-              lastExecutedRequest = request;
-              return loop.compute(() -> cellMethod.apply(request));
-            },
-            invariantViolations::add);
-    scope = new TaskScope(services, invariantViolations::add);
+        createServices(
+            new Clock() {
+              @Override
+              public long readNanos() {
+                return loop.readNanos();
+              }
+
+              /** Agrees with the store's {@code Date}, as a node requires. */
+              @Override
+              public long readWallMillis() {
+                return loop.readWallMillis() + InMemoryStore.INITIAL_DATE_SECONDS * 1_000;
+              }
+            });
+    scope = new TaskScope(createServices(loop), invariantViolations::add);
     storeClock = new StoreClock(scope);
+  }
+
+  private NodeEnvironment createServices(Clock clock) {
+    return new NodeEnvironment(
+        clock,
+        loop,
+        random,
+        store,
+        (_, _, _, _) -> loop.compute(PeerResult.Gone::new),
+        (request, _) -> {
+          lastExecutedRequest = request;
+          return loop.compute(() -> cellMethod.apply(request));
+        },
+        invariantViolations::add);
   }
 
   /** Starts a node that runs its cells on {@code executor}, and runs the loop until it serves. */

@@ -44,8 +44,11 @@ public final class StoreClock {
 
   private final WallClockVote vote = new WallClockVote();
 
-  /** The offset of the members' median wall clock from the monotonic clock, if there is one. */
+  /** The offset of the members' median wall clock from the monotonic clock, after a vote. */
   private Optional<TimeInterval> medianOffset = Optional.empty();
+
+  /** Whether three or more voters have set the median, or have raised the current dispute. */
+  private boolean hasFullVote;
 
   private boolean peersUndisputed;
   private boolean wasOutlier;
@@ -99,6 +102,15 @@ public final class StoreClock {
         ? getEarliestStoreSeconds()
         : Math.min(
             getEarliestStoreSeconds(), getMedianAt(scope.readNanos() / 1_000).getLastWholeSecond());
+  }
+
+  /**
+   * Returns the time that the history's epoch follows. An epoch that is ahead is detected once the
+   * clocks are corrected, but one that lags is not. So one or two wall clocks cannot hold it back,
+   * unless a peer sees a better {@code Date}.
+   */
+  public long getEpochSeconds() {
+    return hasFullVote || peersUndisputed ? getEarliestSeconds() : getEarliestStoreSeconds();
   }
 
   /** Returns the process's logical clock, which this clock never advances by itself. */
@@ -160,21 +172,29 @@ public final class StoreClock {
 
   public void clearWallClocks() {
     vote.clearSamples();
-    recountVote();
+    medianOffset = Optional.empty();
+    hasFullVote = false;
+    peersUndisputed = false;
+    wasOutlier = false;
   }
 
   /** Updates the median with the current value of this node's wall clock. */
   public void recountVote() {
     long responseMicros = responseReading.monotonicMicros();
     TimeInterval dateOffset = reported.plus(new TimeInterval(-responseMicros, -responseMicros));
-    medianOffset = vote.computeMedianOffset(readLocalClocks(), dateOffset, isDisputed());
+    hasFullVote = vote.hasThreeVoters() || (hasFullVote && isDisputed());
+    medianOffset =
+        Optional.of(vote.computeMedianOffset(readLocalClocks(), dateOffset, isDisputed()));
     peersUndisputed = vote.hasUndisputedMajority();
     wasOutlier = isOutlier();
   }
 
   /** Retains the median for later ties, if most of this node and {@code peerCount} peers agree. */
   public void retainMajority(int peerCount) {
-    medianOffset.ifPresent(median -> vote.retainMajority(readLocalClocks(), median, peerCount));
+    // A single wall clock is a majority only with a current Date that confirms it.
+    if (peerCount > 0 || !(isDisputed() || isStale())) {
+      medianOffset.ifPresent(median -> vote.retainMajority(readLocalClocks(), median, peerCount));
+    }
   }
 
   /**
@@ -189,14 +209,21 @@ public final class StoreClock {
   /**
    * Returns {@code request} with this node's bounds in place of its entry node's date.
    *
+   * <p>A confirmed date exceeds the latest header by at most {@code TOLERANCE_SECONDS}, so no clock
+   * of this node can put it further ahead of the store's time. A fast monotonic clock advances both
+   * the extrapolated header and the samples of the peers' wall clocks.
+   *
    * @param dateChecked whether the store has answered a request that was sent after {@code request}
    *     arrived. Only then is the latest time certain not to precede that arrival.
    */
   public CellRequest stampRequest(CellRequest request, boolean dateChecked) {
+    long latestSeconds = getLatestSeconds();
+    boolean unconfirmed = !dateChecked || hasUnconfirmedJump() || isStale() || isDisputed();
+    long maxSeconds = unconfirmed ? Long.MAX_VALUE : headerSeconds + TOLERANCE_SECONDS;
     return request.toBuilder()
         .setEarliestDateSeconds(getEarliestSeconds())
-        .setDateSeconds(getLatestSeconds())
-        .setDateUnconfirmed(!dateChecked || hasUnconfirmedJump() || isDisputed())
+        .setDateSeconds(Math.min(latestSeconds, maxSeconds))
+        .setDateUnconfirmed(unconfirmed)
         .build();
   }
 

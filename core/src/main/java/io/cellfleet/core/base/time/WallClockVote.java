@@ -1,6 +1,7 @@
 package io.cellfleet.core.base.time;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -23,8 +24,6 @@ final class WallClockVote {
    * samples with a probability below 0.01%.
    */
   private static final int MAX_PEER_COUNT = 128;
-
-  private static final int MIN_VOTER_COUNT = 3;
 
   /** {@code dateDisputed} is the result of the peer's own vote. */
   private record Sample(TimeInterval offset, boolean dateDisputed) {}
@@ -59,6 +58,11 @@ final class WallClockVote {
     }
   }
 
+  /** Returns whether the voters can outvote one wrong wall clock. */
+  boolean hasThreeVoters() {
+    return samples.size() >= 2;
+  }
+
   void removeSample(String peer) {
     samples.remove(peer);
   }
@@ -76,14 +80,13 @@ final class WallClockVote {
    * to {@code majorityOffset} wins. Without an earlier majority, the one that is further from
    * {@code dateOffset} wins, so that the {@code Date} is disputed.
    *
-   * <p>Fewer than three voters have no median. But a dispute must not end merely because a peer
-   * restarts. So while {@code dateDisputed} is set, a single peer decides, or else this node.
+   * <p>Fewer than three voters follow {@link #selectOffsetOfSmallFleet}.
    */
-  Optional<TimeInterval> computeMedianOffset(
+  TimeInterval computeMedianOffset(
       ClockReading now, TimeInterval dateOffset, boolean dateDisputed) {
     List<TimeInterval> offsets = listOffsets(now);
-    if (offsets.size() < MIN_VOTER_COUNT) {
-      return dateDisputed ? Optional.of(offsets.getFirst()) : Optional.empty();
+    if (!hasThreeVoters()) {
+      return selectOffsetOfSmallFleet(offsets, dateOffset, dateDisputed);
     }
     long[] minMicros = offsets.stream().mapToLong(TimeInterval::minMicros).sorted().toArray();
     long[] maxMicros = offsets.stream().mapToLong(TimeInterval::maxMicros).sorted().toArray();
@@ -92,13 +95,39 @@ final class WallClockVote {
     var lower = new TimeInterval(minMicros[lowerIndex], maxMicros[lowerIndex]);
     var upper = new TimeInterval(minMicros[upperIndex], maxMicros[upperIndex]);
     if (lower.isWithin(StoreClock.TOLERANCE_SECONDS, upper)) {
-      return Optional.of(lower.spanWith(upper));
+      return lower.spanWith(upper);
     }
     Comparator<TimeInterval> preference =
         majorityOffset
             .map(WallClockVote::compareByGap)
             .orElseGet(() -> compareByGap(dateOffset).reversed());
-    return Optional.of(preference.compare(lower, upper) <= 0 ? lower : upper);
+    return preference.compare(lower, upper) <= 0 ? lower : upper;
+  }
+
+  /**
+   * Returns the offset that decides for one or two voters, which cannot outvote one wrong wall
+   * clock by themselves. {@code majorityOffset} and {@code dateOffset} therefore break their ties.
+   */
+  private TimeInterval selectOffsetOfSmallFleet(
+      List<TimeInterval> offsets, TimeInterval dateOffset, boolean dateDisputed) {
+    TimeInterval first = offsets.getFirst();
+    if (offsets.size() == 1) {
+      // If the Date still continues the earlier majority, it is the wall clock that has stepped.
+      return first.isWithin(StoreClock.TOLERANCE_SECONDS, dateOffset)
+          ? first
+          : majorityOffset
+              .filter(offset -> offset.isWithin(StoreClock.TOLERANCE_SECONDS, dateOffset))
+              .orElse(first);
+    }
+    TimeInterval own = offsets.getLast();
+    if (first.isWithin(StoreClock.TOLERANCE_SECONDS, own)) {
+      return first.spanWith(own);
+    }
+    // A dispute must not end merely because one of the two peers that raised it restarts.
+    if (dateDisputed && majorityOffset.isEmpty()) {
+      return first;
+    }
+    return Collections.min(offsets, compareByGap(majorityOffset.orElse(dateOffset)));
   }
 
   /**

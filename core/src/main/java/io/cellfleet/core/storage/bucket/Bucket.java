@@ -71,6 +71,11 @@ public final class Bucket {
     return clock.getEarliestSeconds();
   }
 
+  /** See {@link StoreClock#getEpochSeconds}. */
+  public long getEpochSeconds() {
+    return clock.getEpochSeconds();
+  }
+
   public EpochClock getEpochClock() {
     return clock.getEpochClock();
   }

@@ -275,6 +275,45 @@ class StoreClockTest {
     assertThat(clock.isDisputed()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {100, 300, 550, 700, 3_000})
+  void givesCellsNoTimeOverFiveSecondsAheadAfterStallWithFastMonotonicClock(long stallMillis) {
+    observeHeaders(20, 0);
+    runWithFastMonotonicClock(stallMillis);
+    assertTimeIsRefusedOrAtMostFiveSecondsAhead();
+
+    startRequest().run();
+    assertTimeIsCurrent();
+  }
+
+  @Test
+  void givesCellsNoTimeOverFiveSecondsAheadIfFastMonotonicClockAgesWallClockSamples() {
+    environment.loop.wallOffsetMillis = trueOffsetMillis;
+    observeHeaders(20, 0);
+    observeWallClocks(0, 0);
+
+    for (int step = 0; step < 100; step++) {
+      runWithFastMonotonicClock(10);
+      startRequest().run();
+      clock.recountVote();
+      assertTimeIsRefusedOrAtMostFiveSecondsAhead();
+    }
+  }
+
+  /** Advances the true time and the wall clock by {@code millis}, and the monotonic clock 10x. */
+  private void runWithFastMonotonicClock(long millis) {
+    environment.loop.runFor(Duration.ofMillis(10 * millis));
+    trueOffsetMillis -= 9 * millis;
+    environment.loop.wallOffsetMillis -= 9 * millis;
+  }
+
+  private void assertTimeIsRefusedOrAtMostFiveSecondsAhead() {
+    CellRequest request = stampRequest();
+    if (!request.getDateUnconfirmed()) {
+      assertThat(request.getDateSeconds() * 1_000 - getTrueMillis()).isBetween(0L, 5_000L);
+    }
+  }
+
   private void observeWallClocks(long... errorsSeconds) {
     for (int index = 0; index < errorsSeconds.length; index++) {
       clock.observeWallClock(

@@ -26,7 +26,7 @@ class WallClockVoteTest {
     }
 
     assertThat(vote.computeMedianOffset(reading, new TimeInterval(0, 0), /* dateDisputed= */ false))
-        .hasValueSatisfying(offset -> assertThat(offset.minMicros()).isZero());
+        .satisfies(offset -> assertThat(offset.minMicros()).isZero());
     assertThat(vote.hasUndisputedMajority()).isTrue();
   }
 }

@@ -89,6 +89,8 @@ class ForwardedRepeatTest {
     entry.stop();
     TestNode lagging = fleet.createNode("lagging", 1L << 30);
     lagging.dateOffsetSeconds = -240;
+    // Otherwise the node would detect the error, and give its shards away.
+    lagging.wallOffsetSeconds = -240;
     lagging.start();
     TestNode peer = fleet.startNode("peer");
     fleet.runSeconds(200);

@@ -31,7 +31,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each command schedules a task, and sets an alarm that is due after 30 s. */
 class TaskDispatcherTest {
@@ -120,9 +119,6 @@ class TaskDispatcherTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "KI-10: The date of the next attempt is stored from the wrong Date",
-      withExceptions = AssertionError.class)
   void retriesTaskAfterStoreDateOfSingleNodeWasAhead() {
     fleet.taskExecutor = new FixedResultExecutor(TaskResult.newBuilder().setError("down").build());
     fleet.environment.store.dateOffsetSeconds += 7_200;

@@ -203,6 +203,21 @@ class ChangeFeedTest {
   }
 
   @Test
+  void datesChangeByStoreIfWallClockOfSingleNodeIsBehind() {
+    setRetention(Duration.ofHours(6));
+    TestNode node = fleet.createNode("a", 64 << 20);
+    node.wallOffsetSeconds = -1_200;
+    node.startFor(Duration.ofSeconds(20));
+    Instant writeTime = Instant.ofEpochSecond(environment.store.getDateSeconds());
+
+    writeCell(node, "cell", 1);
+    fleet.runSeconds(10);
+
+    assertThat(Iterables.getOnlyElement(readChanges()).time())
+        .isBetween(writeTime.minusSeconds(2), writeTime.plusSeconds(2));
+  }
+
+  @Test
   void refusesCutFromTimeAtWhichEpochWasAhead() {
     TestNode node = startWithHistory(Duration.ofHours(6));
     Instant before = Instant.ofEpochSecond(environment.store.getDateSeconds() - 4);
