@@ -64,7 +64,7 @@ public final class TestEnvironment {
                 return loop.readNanos();
               }
 
-              /** Agrees with the store's {@code Date}, as a node requires. */
+              // Agrees with the Date of the store, as a node requires.
               @Override
               public long readWallMillis() {
                 return loop.readWallMillis() + InMemoryStore.INITIAL_DATE_SECONDS * 1_000;

@@ -27,6 +27,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -249,7 +250,7 @@ final class HistoryEndpoint {
       FeedPage page, MemoryPool.Reservation reservation) {
     ByteString bufferedJson = ByteString.EMPTY;
     long bodyBytes = 0;
-    for (var parts = new FeedPageEncoder(page); parts.hasNext(); ) {
+    for (Iterator<ByteString> parts = new FeedPageEncoder(page); parts.hasNext(); ) {
       ByteString part = parts.next();
       bodyBytes += part.size();
       if (bodyBytes <= MAX_BUFFERED_BYTES) {
