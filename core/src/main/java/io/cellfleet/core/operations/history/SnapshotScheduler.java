@@ -16,8 +16,8 @@ import java.util.concurrent.Future;
  * Moves the head's pending snapshot through its {@link SnapshotPhase}s, and expires old snapshots.
  * The phases are in the head, so another node can continue them.
  *
- * <p>Invariant: the newest snapshot never expires, so a fleet that has been stopped for longer than
- * the retention keeps its history until it has written another.
+ * <p>Invariant: the newest snapshot never expires, and another one only once its successor is older
+ * than the retention minus one snapshot interval.
  *
  * <p>Not thread-safe. The node's event loop owns each instance.
  */
@@ -79,10 +79,21 @@ final class SnapshotScheduler {
       head.setSnapshotPhase(SnapshotPhase.COPYING_RECORDS);
     }
     while (head.getSnapshotsCount() > 1
-        && head.getSnapshots(0).getStartEpoch() + settings.getHistoryRetentionSeconds()
-            < Math.max(earliestSeconds, head.getWatermark())) {
+        && computeOldestExpiry(head, settings) < Math.max(earliestSeconds, head.getWatermark())) {
       head.removeSnapshots(0);
     }
+  }
+
+  /**
+   * The oldest snapshot serves every time up to the next one. After a stop of the fleet or a
+   * reduction of the retention, that is more than one interval later.
+   */
+  private static long computeOldestExpiry(HistoryHead.Builder head, FleetSettings settings) {
+    return Math.max(
+            head.getSnapshots(0).getStartEpoch(),
+            head.getSnapshots(1).getStartEpoch()
+                - HistorySettings.getSnapshotIntervalSeconds(settings))
+        + settings.getHistoryRetentionSeconds();
   }
 
   private static boolean isSnapshotDue(HistoryHead.Builder head, FleetSettings settings) {

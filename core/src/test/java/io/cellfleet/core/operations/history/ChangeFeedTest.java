@@ -345,6 +345,8 @@ class ChangeFeedTest {
     TestNode node = startWithHistory(Duration.ofMinutes(2));
     List<String> snapshotKeys = listKeys("/snapshots/");
     assertThat(snapshotKeys).isNotEmpty();
+    // A snapshot expires only once its successor is old.
+    fleet.runSeconds(60);
     node.stop();
     fleet.runSeconds(600);
     String chunkKey = snapshotKeys.getFirst().replaceFirst("snapshots/.*", "chunks/000000000001");
@@ -371,6 +373,20 @@ class ChangeFeedTest {
 
     position = new FeedPosition.Snapshot("", "");
     assertThat(readChanges()).extracting(FeedChange::version).containsExactly(1L);
+  }
+
+  @Test
+  void keepsTimeBeforeRestartRestorableAfterStopLongerThanRetention() {
+    TestNode node = startWithHistory(Duration.ofHours(6));
+    writeCell(node, "cell", 1);
+    node.stop();
+    fleet.runSeconds(7 * 3_600);
+    Instant beforeRestart = Instant.ofEpochSecond(environment.store.getDateSeconds() - 5);
+
+    fleet.startNode("b");
+    fleet.runSeconds(120);
+
+    assertThat(readCut(beforeRestart)).isNotEmpty();
   }
 
   @Test
