@@ -11,6 +11,7 @@ import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.operations.backup.Backup;
 import io.cellfleet.core.operations.backup.BackupRequestStore;
+import io.cellfleet.core.operations.backup.CopyIdentity;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.RestoreRecord;
 import io.cellfleet.core.spi.NodeEnvironment;
@@ -137,6 +138,10 @@ public final class BucketConnection implements AutoCloseable {
 
   public void checkCopyComplete() {
     callOnLoop(() -> new BackupRequestStore(scope, createBucket()).checkCopyComplete());
+  }
+
+  CopyIdentity readCopyIdentity() {
+    return callBucket(CopyIdentity::readIdentity);
   }
 
   public RestoreRecord readRestoreRecord() {

@@ -3,6 +3,7 @@ package io.cellfleet.cli.inspection;
 import com.google.common.collect.Range;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.operator.TrustOptions;
+import io.cellfleet.core.operations.backup.CopyIdentity;
 import io.cellfleet.server.s3.BucketLocation;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.net.URI;
@@ -29,6 +30,9 @@ public final class BucketOptions {
 
   @Mixin private TrustOptions trust;
 
+  /** The backup that the first read has found. Later reads must find the same one. */
+  private @Nullable CopyIdentity copyIdentity;
+
   /** Returns the options for a bucket that other flags name. */
   public static BucketOptions of(String bucket, @Nullable URI endpoint, TrustOptions trust) {
     var options = new BucketOptions();
@@ -47,7 +51,7 @@ public final class BucketOptions {
    */
   void scanCells(Range<Long> hashes, CellScanner.RangeHandler handler) {
     try (BucketConnection connection = openConnection()) {
-      var scanner = new CellScanner(connection, handler);
+      var scanner = new CellScanner(connection, verifyCopy(connection), handler);
       if (scanner.isBucketUninitialized()) {
         throw new CommandException(
             "%s holds no fleet; check the prefix in --bucket".formatted(connection.getLocation()));
@@ -59,6 +63,16 @@ public final class BucketOptions {
                 .formatted(damage.size(), damage.firstKey(), damage.get(damage.firstKey())));
       }
     }
+  }
+
+  /** Fails if the bucket is an incomplete backup, or has been replaced since the first call. */
+  public CopyIdentity verifyCopy(BucketConnection connection) {
+    if (copyIdentity == null) {
+      copyIdentity = connection.readCopyIdentity();
+    } else {
+      connection.callBucket(copyIdentity::checkUnchanged);
+    }
+    return copyIdentity;
   }
 
   public TrustOptions getTrust() {

@@ -5,6 +5,7 @@ import static io.cellfleet.cli.inspection.MetadataVerifier.findDamage;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import io.cellfleet.cli.inspection.ShardTree.Assignment;
+import io.cellfleet.core.operations.backup.CopyIdentity;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LogRecord;
 import io.cellfleet.core.proto.OwnershipRecord;
@@ -60,6 +61,7 @@ final class CellScanner {
       ShardId shard, OwnershipRecord record, StoredContent content, Range<Long> hashes) {}
 
   private final BucketConnection connection;
+  private final CopyIdentity copyIdentity;
   private final RangeHandler handler;
   private final SortedMap<String, String> problemsByKey = new ConcurrentSkipListMap<>();
   private final Map<String, Lease> leases = new ConcurrentHashMap<>();
@@ -67,10 +69,10 @@ final class CellScanner {
   private final ShardTree tree;
   private volatile boolean stopped;
 
-  CellScanner(BucketConnection connection, RangeHandler handler) {
+  CellScanner(BucketConnection connection, CopyIdentity copyIdentity, RangeHandler handler) {
     this.connection = connection;
     this.handler = handler;
-    connection.checkCopyComplete();
+    this.copyIdentity = copyIdentity;
     this.tree = new ShardTree(connection, (_, corruption) -> recordDamage(corruption));
   }
 
@@ -81,6 +83,7 @@ final class CellScanner {
   /** Returns the problem of each damaged object, by key. */
   SortedMap<String, String> scanCells(Range<Long> hashes) {
     scanOwners(groupByOwner(hashes), hashes, (_, _) -> {});
+    checkCopyUnchanged();
     return problemsByKey;
   }
 
@@ -104,7 +107,13 @@ final class CellScanner {
         .ifPresent(this::recordDamage);
     new MetadataVerifier(connection, this::recordDamage)
         .verifyObjects(members, List.copyOf(leases.values()), Set.copyOf(problemsByKey.keySet()));
+    checkCopyUnchanged();
     return problemsByKey;
+  }
+
+  /** Layers are immutable, so the records that precede this check determine the cells. */
+  private void checkCopyUnchanged() {
+    connection.callBucket(copyIdentity::checkUnchanged);
   }
 
   private Map<ShardOwner, List<Assignment>> groupByOwner(Range<Long> hashes) {
@@ -202,7 +211,9 @@ final class CellScanner {
   }
 
   private List<StoredRange> readRanges(ShardId shard, Range<Long> hashes, Optional<OwnerLog> log) {
-    return tree.readLeaves(shard, hashes).stream()
+    List<OwnershipRecord> leaves = tree.readLeaves(shard, hashes);
+    checkCopyUnchanged();
+    return leaves.stream()
         .flatMap(record -> {
           StoredContent content = BucketReader.getContent(record, log.orElse(OwnerLog.EMPTY));
           return content

@@ -85,6 +85,7 @@ public final class DoctorCommand implements Runnable {
     var scanner =
         new CellScanner(
             connection,
+            connection.readCopyIdentity(),
             (_, _, cells) -> {
               cells.values().forEach(state -> sizes.accept(state.data().getEncodedBytes()));
               return true;

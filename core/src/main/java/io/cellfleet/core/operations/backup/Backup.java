@@ -89,7 +89,7 @@ public record Backup(
    * also fail with {@link HistoryException}.
    */
   public CompletableFuture<Progress> copyFleet(Optional<Instant> time) {
-    return writeCopy(new CopyTarget(scope, target, /* sourceName= */ ""), time);
+    return writeCopy(new CopyTarget(this, /* sourceName= */ ""), time);
   }
 
   /**
@@ -101,20 +101,29 @@ public record Backup(
   }
 
   public CompletableFuture<Progress> updateCopy(String sourceName, Optional<Instant> time) {
-    return writeCopy(new CopyTarget(scope, target, sourceName), time);
+    return writeCopy(new CopyTarget(this, sourceName), time);
   }
 
   private CompletableFuture<Progress> writeCopy(CopyTarget copy, Optional<Instant> time) {
     return checkSource()
-        .thenCompose(
-            _ -> time.isPresent() ? copyPastShards(copy, time.get()) : copyCurrentShards(copy))
-        .thenCompose(progress ->
-            copySchema(copy)
-                .thenCompose(_ -> new RestoreGuard(this).copyNumber(copy))
-                .thenCompose(_ -> copySettings(copy))
-                .thenCompose(_ -> awaitExpiry(progress))
-                .thenCompose(_ -> copy.completeCopy())
-                .thenApply(_ -> progress));
+        .thenCompose(identity ->
+            (time.isPresent()
+                    ? copyPastShards(copy, time.get())
+                    : copyCurrentShards(copy, identity))
+                .thenCompose(progress -> finishCopy(copy, identity, progress)))
+        .exceptionallyCompose(failure ->
+            copy.abandonCopy().thenCompose(_ -> CompletableFuture.failedFuture(failure)));
+  }
+
+  private CompletableFuture<Progress> finishCopy(
+      CopyTarget copy, CopyIdentity sourceIdentity, Progress progress) {
+    return copySchema(copy)
+        .thenCompose(_ -> new RestoreGuard(this).copyNumber(copy))
+        .thenCompose(_ -> copySettings(copy))
+        .thenCompose(_ -> sourceIdentity.checkUnchanged(scope, source))
+        .thenCompose(_ -> awaitExpiry(progress))
+        .thenCompose(_ -> copy.completeCopy())
+        .thenApply(_ -> progress);
   }
 
   private CompletableFuture<Void> awaitExpiry(Progress progress) {
@@ -125,12 +134,15 @@ public record Backup(
     return scope.sleep(progress.expiryDelay());
   }
 
-  private CompletableFuture<Void> checkSource() {
-    return new BackupRequestStore(scope, source)
-        .checkCopyComplete()
-        .thenCompose(
-            _ -> source.containsPrefix(OwnershipStore.getKey(ShardId.ROOT), Priority.OWNERSHIP))
-        .thenAccept(found -> CopyTarget.checkCondition(found, "The source prefix holds no fleet"));
+  private CompletableFuture<CopyIdentity> checkSource() {
+    return CopyIdentity.readIdentity(scope, source)
+        .thenCompose(identity ->
+            source
+                .containsPrefix(OwnershipStore.getKey(ShardId.ROOT), Priority.OWNERSHIP)
+                .thenApply(found -> {
+                  CopyTarget.checkCondition(found, "The source prefix holds no fleet");
+                  return identity;
+                }));
   }
 
   private CompletableFuture<Progress> copyPastShards(CopyTarget copy, Instant time) {
@@ -145,22 +157,25 @@ public record Backup(
         });
   }
 
-  private CompletableFuture<Progress> copyCurrentShards(CopyTarget copy) {
+  private CompletableFuture<Progress> copyCurrentShards(
+      CopyTarget copy, CopyIdentity sourceIdentity) {
     return new RestoreGuard(this)
         .readEndedRecord()
         .thenCompose(_ -> copy.open())
-        .thenCompose(_ -> copyShards(copy, 1));
+        .thenCompose(_ -> copyShards(copy, sourceIdentity, 1));
   }
 
   /**
    * A running fleet may delete an object that an attempt needs, so one failure proves no damage.
    */
-  private CompletableFuture<Progress> copyShards(CopyTarget copy, int attempt) {
+  private CompletableFuture<Progress> copyShards(
+      CopyTarget copy, CopyIdentity sourceIdentity, int attempt) {
     var requester = new BackupRequester(scope, source);
     CompletableFuture<Progress> copied =
         new RestoreGuard(this)
             .readWithoutRestore(
                 () -> new CutReader(scope, new BucketReader(scope, source), requester).readCut())
+            .thenCompose(cut -> sourceIdentity.checkUnchanged(scope, source).thenApply(_ -> cut))
             .thenCompose(cut -> new CopyWriter(this, copy, cut).writeCopy());
     return copied
         .handle((_, _) -> null)
@@ -175,7 +190,9 @@ public record Backup(
           }
           logger.warn(
               "Backup attempt {} of {} failed: {}", attempt, MAX_ATTEMPTS, cause.getMessage());
-          return copyShards(copy, attempt + 1);
+          return sourceIdentity
+              .checkUnchanged(scope, source)
+              .thenCompose(_ -> copyShards(copy, sourceIdentity, attempt + 1));
         });
   }
 

@@ -19,6 +19,8 @@ public record BackupRequestStore(TaskScope scope, Bucket bucket) {
   /** Anyone may revoke a request that has been unchanged for this long. */
   static final Duration TTL = Duration.ofSeconds(15);
 
+  static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(3);
+
   static final String KEY = "backup-request";
 
   /** Fails with {@link BackupException} if the bucket is the target of an unfinished backup. */

@@ -8,7 +8,6 @@ import io.cellfleet.core.proto.BackupRequest;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CasResult;
 import io.cellfleet.core.storage.bucket.Versioned;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * that the previous step was in force without interruption.
  */
 final class BackupRequester {
-  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(3);
-
   private final TaskScope scope;
   private final BackupRequestStore requests;
   private final WeightedSemaphore writes = new WeightedSemaphore(1);
@@ -96,7 +93,7 @@ final class BackupRequester {
   private void scheduleRenewal() {
     var _ =
         scope
-            .sleep(RENEWAL_INTERVAL)
+            .sleep(BackupRequestStore.RENEWAL_INTERVAL)
             .thenCompose(_ ->
                 writes.submit(
                     1,

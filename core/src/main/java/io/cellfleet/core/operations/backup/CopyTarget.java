@@ -7,7 +7,6 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
-import io.cellfleet.core.proto.BackupRequest;
 import io.cellfleet.core.proto.FleetSettings;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
@@ -18,7 +17,6 @@ import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CasResult;
 import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.storage.bucket.Priority;
-import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.keyfile.KeyFileFormat;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.ownership.LayerKeys;
@@ -27,15 +25,14 @@ import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.restore.RestoreRecordStore;
 import io.cellfleet.core.storage.schema.SchemaStore;
 import io.cellfleet.core.storage.settings.SettingsStore;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * The prefix that one backup writes. For an incremental backup it may hold an earlier copy, whose
@@ -58,7 +55,8 @@ final class CopyTarget {
 
   private final TaskScope scope;
   private final Bucket bucket;
-  private final BackupRequestStore requests;
+  private final RestoreGuard restoreGuard;
+  private final CopyMark mark;
   private final String sourceName;
 
   /** The layers and key files in the prefix that have their key in the source too, or once had. */
@@ -67,57 +65,77 @@ final class CopyTarget {
   /** The replaceable objects of the earlier copy that this backup has not replaced. */
   private final Map<String, String> earlierEtags = new LinkedHashMap<>();
 
-  private String markEtag = "";
   private boolean holdsEarlierCopy;
 
   /**
    * @param sourceName identifies the fleet of an incremental backup, and is otherwise empty
    */
-  CopyTarget(TaskScope scope, Bucket bucket, String sourceName) {
-    this.scope = scope;
-    this.bucket = bucket;
-    this.requests = new BackupRequestStore(scope, bucket);
+  CopyTarget(Backup backup, String sourceName) {
+    this.scope = backup.scope();
+    this.bucket = backup.target();
+    this.restoreGuard = new RestoreGuard(backup);
+    this.mark = new CopyMark(scope, bucket, sourceName);
     this.sourceName = sourceName;
   }
 
-  /** Takes the prefix over from any other backup, and checks what it holds. */
+  /** Takes the prefix over from a backup that no longer runs, and checks what it holds. */
   CompletableFuture<Void> open() {
     return bucket
         .containsPrefix("", PRIORITY)
         .thenCompose(occupied -> {
           if (!occupied) {
-            return writeMark(/* isIncomplete= */ true, null).thenCompose(_ -> writeRetiredLease());
+            return mark.createMark().thenCompose(_ -> writeRetiredLease());
           }
           checkCondition(
               !sourceName.isEmpty(), "The target prefix contains objects, expected an empty one");
-          return requests.findRequest().thenCompose(this::openEarlierCopy);
+          return openEarlierCopy();
         });
   }
 
-  /** Copies {@code key} with {@code copier}, unless the prefix has that file. */
-  CompletableFuture<Void> copyFile(String key, Supplier<CompletableFuture<Void>> copier) {
-    return fileKeys.contains(key)
-        ? completedFuture(null)
-        : copier.get().thenRun(() -> fileKeys.add(key));
+  /** Returns whether the prefix has a file with {@code key}, which may be damaged. */
+  boolean hasFile(String key) {
+    return fileKeys.contains(key);
+  }
+
+  void addFile(String key) {
+    fileKeys.add(key);
   }
 
   /**
    * Fails if the operator has deleted the copy, or another backup has taken it over, or a node has
-   * started on the earlier copy. Call before the first {@link #writeObject}.
+   * started on the earlier copy, or a restore may be reading that. Call before the first {@link
+   * #writeObject}.
+   *
+   * @param records all ownership records of the new copy
    */
-  CompletableFuture<Void> beginReplacement() {
-    return requests
-        .findRequest()
-        .thenCompose(found -> {
-          checkCondition(
-              found.isPresent() && found.get().etag().equals(markEtag),
-              "The copy in the target prefix was deleted or replaced during this backup");
-          return holdsEarlierCopy
-              ? checkUnused()
-                  .thenCompose(_ -> writeMark(/* isIncomplete= */ true, markEtag))
-                  .thenCompose(_ -> checkUnused())
-              : completedFuture(null);
-        });
+  CompletableFuture<Void> beginReplacement(Collection<OwnershipRecord> records) {
+    Set<String> requiredKeys = listRequiredKeys(records);
+    List<String> deletedKeys =
+        Stream.concat(
+                fileKeys.stream(),
+                earlierEtags.keySet().stream().filter(OwnershipStore::isRecordKey))
+            .filter(key -> !requiredKeys.contains(key))
+            .toList();
+    if (!holdsEarlierCopy) {
+      // No later run takes over a copy that is not incremental.
+      return sourceName.isEmpty()
+          ? mark.checkMark()
+          : mark.beginReplacement(requiredKeys, deletedKeys);
+    }
+    boolean wasComplete = mark.isCopyComplete();
+    // A node or a restore first announces itself and then reads the mark, and this method checks
+    // for them again after it has written the mark. So at least one side notices the other.
+    return checkUnused()
+        .thenCompose(_ -> wasComplete ? checkNoRestore() : completedFuture(null))
+        .thenCompose(_ -> mark.beginReplacement(requiredKeys, deletedKeys))
+        .thenCompose(_ -> checkUnused())
+        .thenCompose(_ ->
+            wasComplete
+                ? checkNoRestore()
+                    .exceptionallyCompose(failure ->
+                        mark.markComplete()
+                            .thenCompose(_ -> CompletableFuture.failedFuture(failure)))
+                : completedFuture(null));
   }
 
   /** Writes an object of the copy whose key another backup, or a node, could also write. */
@@ -132,14 +150,13 @@ final class CopyTarget {
   }
 
   /**
-   * Deletes the files that {@code leaves} do not list. No later copy needs one of them, because an
-   * ownership record never regains a file.
+   * Deletes the files that {@code records}, as passed to {@link #beginReplacement}, do not list.
    */
-  CompletableFuture<Void> deleteUnlistedFiles(List<OwnershipRecord> leaves) {
+  CompletableFuture<Void> deleteUnlistedFiles(Collection<OwnershipRecord> records) {
     Set<String> unlisted = new LinkedHashSet<>(fileKeys);
-    for (OwnershipRecord leaf : leaves) {
-      leaf.getLayersList().forEach(layer -> unlisted.remove(layer.getKey()));
-      KeyCopier.listFiles(leaf.getKeys().getRunsList())
+    for (OwnershipRecord record : records) {
+      record.getLayersList().forEach(layer -> unlisted.remove(layer.getKey()));
+      KeyCopier.listFiles(record.getKeys().getRunsList())
           .forEach(file -> unlisted.remove(file.getKey()));
     }
     fileKeys.removeAll(unlisted);
@@ -150,22 +167,33 @@ final class CopyTarget {
   CompletableFuture<Void> completeCopy() {
     return bucket
         .deleteKeys(List.copyOf(earlierEtags.keySet()))
-        .thenCompose(_ -> writeMark(/* isIncomplete= */ false, markEtag));
+        .thenCompose(_ -> mark.markComplete());
   }
 
-  private CompletableFuture<Void> openEarlierCopy(Optional<Versioned<BackupRequest>> found) {
-    String earlierSource = found.map(mark -> mark.value().getIncrementalSource()).orElse("");
-    checkCondition(
-        !earlierSource.isEmpty(),
-        "The target prefix contains objects, expected an empty one or an incremental backup");
-    checkCondition(
-        earlierSource.equals(sourceName),
-        "The target prefix holds a backup of %s, expected one of %s"
-            .formatted(earlierSource, sourceName));
-    Versioned<BackupRequest> mark = found.orElseThrow();
+  /** Ends a backup that has failed. Never fails. */
+  CompletableFuture<Void> abandonCopy() {
+    return mark.releaseMark();
+  }
+
+  private Set<String> listRequiredKeys(Collection<OwnershipRecord> records) {
+    Set<String> keys = new LinkedHashSet<>();
+    for (OwnershipRecord record : records) {
+      keys.add(OwnershipStore.getKey(ShardId.of(record)));
+      record.getLayersList().forEach(layer -> keys.add(layer.getKey()));
+      KeyCopier.listFiles(record.getKeys().getRunsList()).forEach(file -> keys.add(file.getKey()));
+    }
+    return keys;
+  }
+
+  private CompletableFuture<Void> checkNoRestore() {
+    return Futures.discardResult(restoreGuard.readEndedRecord());
+  }
+
+  private CompletableFuture<Void> openEarlierCopy() {
     holdsEarlierCopy = true;
-    return checkUnused()
-        .thenCompose(_ -> writeMark(mark.value().getIncompleteCopy(), mark.etag()))
+    return mark.readEarlierMark()
+        .thenCompose(_ -> checkUnused())
+        .thenCompose(_ -> mark.acquireMark())
         .thenCompose(_ -> bucket.listKeys("", "", PRIORITY))
         .thenCompose(keys ->
             Futures.runAll(keys, this::recordEarlierObject)
@@ -176,6 +204,9 @@ final class CopyTarget {
   }
 
   private CompletableFuture<Void> recordEarlierObject(String key) {
+    if (LeaseStore.isLeaseKey(key)) {
+      return Futures.discardResult(bucket.read(key, Lease.parser(), PRIORITY));
+    }
     if (LayerKeys.startsInShard(key, ShardId.ROOT)
         || KeyFileFormat.parseExpirySeconds(key).isPresent()) {
       fileKeys.add(key);
@@ -199,21 +230,6 @@ final class CopyTarget {
                 "A node has started on the target prefix, so it is no longer a backup"));
   }
 
-  private CompletableFuture<Void> writeMark(boolean isIncomplete, @Nullable String expectedEtag) {
-    return requests
-        .writeRequest(
-            BackupRequest.newBuilder()
-                .setIncompleteCopy(isIncomplete)
-                .setIncrementalSource(sourceName),
-            expectedEtag)
-        .thenAccept(result -> {
-          checkCondition(
-              result instanceof CasResult.Applied<BackupRequest>,
-              "Another process writes to the target prefix");
-          markEtag = result.current().etag();
-        });
-  }
-
   /**
    * In a bucket that has a lease, every release treats a missing root ownership record as damage
    * instead of creating a new fleet. The root is written last, so a partial copy never opens as an
@@ -223,7 +239,7 @@ final class CopyTarget {
     Lease lease =
         Lease.newBuilder()
             .setIncarnation(scope.generateId())
-            .setNodeId("backup")
+            .setNodeId(CopyIdentity.NODE_ID)
             .setState(LeaseState.RETIRED)
             .build();
     String key = LeaseStore.getKey(lease.getIncarnation());

@@ -37,6 +37,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -60,6 +61,8 @@ final class CopyWriter {
   private final TaskScope scope;
   private final CopyTarget target;
   private final LayerStore layers;
+  private final LayerStore targetLayers;
+  private final FileCopier fileCopier;
   private final ExpiryHorizon horizon;
   private final Pacer pacer;
   private final List<ShardImage> cut;
@@ -101,7 +104,10 @@ final class CopyWriter {
     // This StoreClock never observes a Date header, so the horizon stays 0 and a merge expires no
     // idempotency record.
     this.horizon = new ExpiryHorizon(scope, new StoreClock(scope), _ -> {});
-    this.keyCopier = new KeyCopier(backup, target, this::runLimited, writtenKeys::add);
+    this.targetLayers =
+        new LayerStore(scope, backup.target(), _ -> backup.target(), Tuning.DEFAULT.blockBytes());
+    this.fileCopier = new FileCopier(backup, target, this::runLimited);
+    this.keyCopier = new KeyCopier(backup, fileCopier, writtenKeys::add);
     this.cut = cut;
     this.expiryNanos = scope.readNanos();
     this.progressListener = backup.progressListener();
@@ -122,14 +128,15 @@ final class CopyWriter {
             cut, image -> copyLaterRecords(image).thenApply(record -> Map.entry(image, record)))
         .thenCompose(
             shards -> Futures.mapAll(shards, shard -> copyLayers(shard.getKey(), shard.getValue())))
-        .thenCompose(leaves -> target.beginReplacement().thenApply(_ -> leaves))
+        .thenApply(CopyWriter::buildShardTree)
+        .thenCompose(records -> target.beginReplacement(records).thenApply(_ -> records))
         .exceptionallyCompose(failure ->
             backup
                 .target()
                 .deleteKeys(List.copyOf(writtenKeys))
                 .thenCompose(_ -> CompletableFuture.failedFuture(failure)))
-        .thenCompose(
-            leaves -> writeShardTree(leaves).thenCompose(_ -> target.deleteUnlistedFiles(leaves)))
+        .thenCompose(records ->
+            writeShardTree(records).thenCompose(_ -> target.deleteUnlistedFiles(records)))
         .thenApply(_ ->
             progress.withExpiryDelay(
                 Duration.ofNanos(Math.max(0, expiryNanos - scope.readNanos()))));
@@ -226,14 +233,14 @@ final class CopyWriter {
   }
 
   private CompletableFuture<Void> copyLayer(Layer layer) {
-    Supplier<CompletableFuture<Void>> copy =
-        () ->
-            layers
-                .readVerifiedObject(layer, PRIORITY)
-                .thenCompose(body -> backup.target().createUnique(layer.getKey(), body, PRIORITY));
     return writtenKeys.contains(layer.getKey())
         ? completedFuture(null)
-        : target.copyFile(layer.getKey(), () -> runLimited(LayerStore.countBytes(layer), copy));
+        : fileCopier.copyFile(
+            new FileCopier.SourceFile(
+                layer.getKey(),
+                LayerStore.countBytes(layer),
+                () -> layers.readVerifiedObject(layer, PRIORITY).thenApply(Optional::of),
+                () -> targetLayers.readVerifiedObject(layer, PRIORITY)));
   }
 
   private CompletableFuture<Void> copyKeys(ShardImage image, OwnershipRecord.Builder record) {
@@ -284,7 +291,8 @@ final class CopyWriter {
         layers, record, record.getGeneration(), fileBytes, PRIORITY, writtenKeys::add);
   }
 
-  private CompletableFuture<Void> writeShardTree(List<OwnershipRecord> leaves) {
+  /** Returns {@code leaves} and their ancestors, with the root last. */
+  private static List<OwnershipRecord> buildShardTree(List<OwnershipRecord> leaves) {
     Map<ShardId, OwnershipRecord> records = new LinkedHashMap<>();
     for (OwnershipRecord leaf : leaves) {
       ShardId shard = ShardId.of(leaf);
@@ -301,8 +309,12 @@ final class CopyWriter {
       }
     }
     OwnershipRecord root = requireNonNull(records.remove(ShardId.ROOT));
-    return Futures.runAll(records.values(), this::createRecord)
-        .thenCompose(_ -> createRecord(root));
+    return Stream.concat(records.values().stream(), Stream.of(root)).toList();
+  }
+
+  private CompletableFuture<Void> writeShardTree(List<OwnershipRecord> records) {
+    return Futures.runAll(records.subList(0, records.size() - 1), this::createRecord)
+        .thenCompose(_ -> createRecord(records.getLast()));
   }
 
   private CompletableFuture<Void> createRecord(OwnershipRecord record) {

@@ -11,7 +11,6 @@ import io.cellfleet.core.proto.StoredKeys;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.keyfile.KeyFileStore;
 import io.cellfleet.core.storage.keyfile.KeyRetention;
-import io.cellfleet.core.storage.layer.LayerRewriter;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.settings.SettingsStore;
 import java.util.HashSet;
@@ -24,28 +23,20 @@ import java.util.function.Consumer;
 final class KeyCopier {
   private static final Priority PRIORITY = Priority.RESTORE;
 
-  private final Backup backup;
-  private final CopyTarget target;
+  private final FileCopier fileCopier;
   private final KeyFileStore sourceFiles;
   private final KeyFileStore targetFiles;
-  private final LayerRewriter.StepLimiter limiter;
   private final Consumer<String> writeListener;
 
   /** Several shards list a file that a split has shared. */
   private final Set<String> copiedKeys = new HashSet<>();
 
-  KeyCopier(
-      Backup backup,
-      CopyTarget target,
-      LayerRewriter.StepLimiter limiter,
-      Consumer<String> writeListener) {
-    this.backup = backup;
-    this.target = target;
+  KeyCopier(Backup backup, FileCopier fileCopier, Consumer<String> writeListener) {
+    this.fileCopier = fileCopier;
     this.sourceFiles =
         new KeyFileStore(backup.scope(), backup.source(), Tuning.DEFAULT.blockBytes());
     this.targetFiles =
         new KeyFileStore(backup.scope(), backup.target(), Tuning.DEFAULT.blockBytes());
-    this.limiter = limiter;
     this.writeListener = writeListener;
   }
 
@@ -78,23 +69,13 @@ final class KeyCopier {
 
   private CompletableFuture<Void> copyFile(LayerFile file) {
     return copiedKeys.add(file.getKey())
-        ? target.copyFile(
-            file.getKey(),
-            () ->
-                limiter.runStep(
-                    countBytes(file),
-                    () ->
-                        sourceFiles
-                            .readVerifiedFile(file, PRIORITY)
-                            .thenCompose(body ->
-                                body.isPresent()
-                                    ? writeFile(file, body.get())
-                                    : completedFuture(null))))
+        ? fileCopier.copyFile(
+            new FileCopier.SourceFile(
+                file.getKey(),
+                countBytes(file),
+                () -> sourceFiles.readVerifiedFile(file, PRIORITY),
+                () -> targetFiles.readVerifiedFile(file, PRIORITY)))
         : completedFuture(null);
-  }
-
-  private CompletableFuture<Void> writeFile(LayerFile file, ByteString body) {
-    return backup.target().createUnique(file.getKey(), body, PRIORITY);
   }
 
   static List<LayerFile> listFiles(List<LayerRun> runs) {

@@ -119,7 +119,7 @@ public final class RequestSender {
     };
   }
 
-  CompletableFuture<StoreResult> sendUntilDefinite(StoreRequest request, Priority priority) {
+  public CompletableFuture<StoreResult> sendUntilDefinite(StoreRequest request, Priority priority) {
     return sendWithRetries(request, priority, RequestSender::isIndefinite);
   }
 

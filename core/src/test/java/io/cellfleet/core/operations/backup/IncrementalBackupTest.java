@@ -3,13 +3,18 @@ package io.cellfleet.core.operations.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.time.StoreClock;
+import io.cellfleet.core.proto.BackupRequest;
+import io.cellfleet.core.proto.RestoreRecord;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.storage.bucket.Bucket;
+import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.restore.RestoreRecordStore;
 import io.cellfleet.core.testing.InMemoryStore;
 import io.cellfleet.core.testing.LargeShard;
 import io.cellfleet.core.testing.TestEnvironment;
@@ -19,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IncrementalBackupTest {
   private final LargeShard source = new LargeShard(/* postponesFinalization= */ false);
@@ -88,6 +95,104 @@ class IncrementalBackupTest {
     assertThat(runBackup("source").exceptionNow()).hasMessageContaining("an incremental backup");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesDamagedFileOfEarlierCopyAgain(boolean isTruncated) {
+    var _ = runBackup("source").resultNow();
+    String key = source.listLayers().getFirst().getKey();
+    ByteString intact = target.objects.get(key);
+    byte[] damaged = intact.toByteArray();
+    damaged[damaged.length / 2] ^= 1;
+    target.putObject(key, isTruncated ? ByteString.EMPTY : ByteString.copyFrom(damaged));
+
+    var _ = runBackup("source").resultNow();
+
+    assertThat(target.objects.get(key)).isEqualTo(intact);
+  }
+
+  @Test
+  void refusesSecondBackupWithoutDisturbingRunningOne() {
+    TaskScope scope = source.fleet.environment.scope;
+    CompletableFuture<Backup.Progress> first =
+        createBackup(scope, /* maxBytesPerSecond= */ 256 << 10).updateCopy("source");
+    source.fleet.runSeconds(10);
+
+    assertThat(runBackup("source").exceptionNow()).hasMessageContaining("Another backup");
+
+    source.fleet.runSeconds(120);
+    assertThat(first).isCompleted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsEarlierCopyIfRestoreHasBegunAfterCut(boolean beginsAtMark) {
+    var _ = runBackup("source").resultNow();
+    CopyIdentity identity = readIdentity();
+    source.deleteCell(source.ids.getFirst());
+    target.handler =
+        request -> {
+          if (beginsAtMark ? isIncompleteMark(request) : request instanceof StoreRequest.Create) {
+            source.store.putObject(
+                RestoreRecordStore.KEY,
+                Frames.encode(
+                    RestoreRecordStore.KEY, RestoreRecord.newBuilder().setNumber(1).build()));
+          }
+          return target.applyRequest(request);
+        };
+
+    assertThat(runBackup("source").exceptionNow()).hasMessageContaining("during a restore");
+
+    target.handler = target::applyRequest;
+    assertThat(readIdentity()).isEqualTo(identity);
+    source.checkCells(copyFleet, copyFleet.startNode("reader"), List.of());
+  }
+
+  @Test
+  void readerDetectsReplacementOfCopy() {
+    var _ = runBackup("source").resultNow();
+    CopyIdentity identity = readIdentity();
+    TestEnvironment environment = copyFleet.environment;
+    Runnable check =
+        () ->
+            environment.loop.awaitResult(
+                identity.checkUnchanged(environment.scope, environment.createBucket()));
+    check.run();
+
+    var _ = runBackup("source").resultNow();
+
+    assertThatThrownBy(check::run).hasMessageContaining("replaced");
+  }
+
+  @Test
+  void usesNoFileThatInterruptedBackupMayStillDelete() {
+    var _ = runBackup("source").resultNow();
+    var earlierObjects = Map.copyOf(source.store.objects);
+    source.deleteCell(source.ids.getFirst());
+    interruptBackupAt("shards/");
+    var _ = runBackup("source").resultNow();
+    // Like a cut of a past time, this state lists the file that the interrupted backup has dropped.
+    source.owner.kill();
+    source.store.objects.clear();
+    source.store.objects.putAll(earlierObjects);
+
+    CompletableFuture<Backup.Progress> backup = runBackup("source");
+    source.fleet.runSeconds(60);
+
+    assertThat(backup.exceptionNow()).hasMessageContaining("may still delete");
+  }
+
+  private static boolean isIncompleteMark(StoreRequest request) {
+    return request instanceof StoreRequest.Replace write
+        && write.key().equals(BackupRequestStore.KEY)
+        && Frames.decode(write.key(), write.body(), BackupRequest.parser()).getIncompleteCopy();
+  }
+
+  private CopyIdentity readIdentity() {
+    TestEnvironment environment = copyFleet.environment;
+    return environment.loop.awaitResult(
+        CopyIdentity.readIdentity(environment.scope, environment.createBucket()));
+  }
+
   /** Crashes a backup after its first write of a key with {@code prefix}. */
   private void interruptBackupAt(String prefix) {
     TestEnvironment environment = source.fleet.environment;
@@ -114,6 +219,10 @@ class IncrementalBackupTest {
   }
 
   private Backup createBackup(TaskScope scope) {
+    return createBackup(scope, Backup.DEFAULT_BYTES_PER_SECOND);
+  }
+
+  private Backup createBackup(TaskScope scope, long maxBytesPerSecond) {
     ObjectStore targetStore =
         (request, _, _) ->
             scope
@@ -125,7 +234,7 @@ class IncrementalBackupTest {
         scope,
         new Bucket(scope, source.store, new StoreClock(scope), new Counters()),
         new Bucket(scope, targetStore, new StoreClock(scope), new Counters()),
-        Backup.DEFAULT_BYTES_PER_SECOND,
+        maxBytesPerSecond,
         _ -> {});
   }
 }
