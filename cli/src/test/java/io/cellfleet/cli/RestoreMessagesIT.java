@@ -103,7 +103,9 @@ class RestoreMessagesIT {
     assertThat(runRefusedRestore("--id-prefix=x", "--delete-newer")).contains("has no cell that");
     assertThat(readSummary("a").stock()).isEqualTo(1);
 
-    runSuccessfully("restore", "--from", COPY_URL, "warehouse/newer", "--delete-newer");
+    assertThat(runRefusedRestore("warehouse/newer", "--delete-newer")).contains("since the backup");
+    runSuccessfully(
+        "restore", "--from", COPY_URL, "warehouse/newer", "warehouse/a", "--delete-newer");
     assertThat(readSummary("newer")).isEqualTo(new Summary(0, 0));
   }
 
@@ -150,6 +152,87 @@ class RestoreMessagesIT {
     var _ = replacement.forwardBatch();
 
     assertThat(readSummary("sender")).isEqualTo(new Summary(-105, 2));
+    assertThat(runSuccessfully("status").stdout()).doesNotContain("Restore:");
+  }
+
+  @Test
+  void delayedReplacementDoesNotChangeCellWithoutRequestSinceAbort() throws IOException {
+    startFleet(1);
+    setClosed("a", false);
+    runSuccessfully("backup", "--to", COPY_URL);
+    setClosed("a", true);
+    AdminProxy.Request replacement = interruptRestore(RestorePhase.RESTORE_REPLACED);
+    runSuccessfully("restore", "--abort", "--allow-external-effects");
+
+    assertThat(replacement.forwardBatch().getError().getCode()).isEqualTo("restore_superseded");
+
+    assertThat(runSuccessfully("export").stdout()).contains("\"closed\":true");
+  }
+
+  @Test
+  void refusesSelectionThatFinishedMessageHasCrossedSinceBackup() throws IOException {
+    startFleet(1);
+    shipAndAwaitOrder("a", "other", 1);
+    shipAndAwaitOrder("b", "other", 1);
+    runSuccessfully("backup", "--to", COPY_URL);
+    shipAndAwaitOrder("a", "b", 60);
+
+    assertThat(runRefusedRestore("warehouse/a")).contains("unselected ones since the backup");
+    assertThat(runRefusedRestore("warehouse/b")).contains("unselected ones since the backup");
+    assertThat(readSummary("b").stock()).isEqualTo(59);
+
+    runSuccessfully("restore", "--from", COPY_URL, "warehouse/other");
+    runSuccessfully("restore", "--from", COPY_URL, "warehouse/a", "warehouse/b");
+    assertThat(readSummary("b").stock()).isEqualTo(-1);
+    runSuccessfully("restore", "--from", COPY_URL, "warehouse/a");
+
+    shipAndAwaitOrder("a", "newer", 5);
+    assertThat(runRefusedRestore("--all")).contains("unselected ones since the backup");
+  }
+
+  @Test
+  void keepsCellThatClientCreatesAfterRestoreHasStarted() throws IOException {
+    startFleet(1);
+    setClosed("a", false);
+    runSuccessfully("backup", "--to", COPY_URL);
+    setClosed("newer", true);
+    try (var proxy =
+        new AdminProxy(
+            fleet,
+            request -> {
+              if (request.hasStep(RestorePhase.RESTORE_LOCKED)) {
+                setClosed("concurrent", true);
+              }
+              return request.forwardRequest();
+            })) {
+      CommandResult result =
+          runSuccessfully(
+              "restore", "--from", COPY_URL, "--all", "--delete-newer", proxy.getAdminFlag());
+
+      assertThat(result.stdout()).contains("warehouse/newer").doesNotContain("concurrent");
+    }
+    assertThat(runSuccessfully("export", "warehouse/concurrent").stdout())
+        .contains("\"closed\":true");
+  }
+
+  @Test
+  void changesNoCellIfIncrementalBackupHasReplacedCopy() throws IOException {
+    startFleet(1);
+    setClosed("a", false);
+    runSuccessfully("backup", "--to", COPY_URL, "--incremental");
+    setClosed("a", true);
+    var isReplaced = new AtomicBoolean();
+    try (var proxy =
+        new AdminProxy(
+            fleet,
+            request -> {
+              if (request.url().getPath().endsWith("/record") && !isReplaced.getAndSet(true)) {
+                runSuccessfully("backup", "--to", COPY_URL, "--incremental");
+              }
+              return request.forwardRequest();
+            })) {
+      assertThat(runRefusedRestore("--all", proxy.getAdminFlag())).contains("backup was replaced");
+    }
     assertThat(runSuccessfully("status").stdout()).doesNotContain("Restore:");
   }
 
@@ -239,6 +322,11 @@ class RestoreMessagesIT {
     callMethod(
         sender + "/shipOrder",
         "{\"warehouse\": \"%s\", \"quantity\": %d}".formatted(receiver, quantity));
+  }
+
+  private void shipAndAwaitOrder(String sender, String receiver, long quantity) {
+    shipOrder(sender, receiver, quantity);
+    await().atMost(TIMEOUT).until(() -> readSummary(sender).pendingOrderCount() == 0);
   }
 
   private void setClosed(String id, boolean closed) {

@@ -8,6 +8,7 @@ import io.cellfleet.core.proto.Acknowledgement;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.Outbox;
 import io.cellfleet.core.storage.state.Table;
 import io.cellfleet.core.storage.state.Transaction;
@@ -36,7 +37,10 @@ final class StateExcerptTest {
     Table state = addMessages(builder.buildState().data(), 2);
     ByteString firstKey = Outbox.getKey(Outbox.streamEntries(state).findFirst().orElseThrow());
     var delivery = Acknowledgement.newBuilder().addDeliveredKeys(firstKey).build();
-    state = applyTransaction(state, writes -> Outbox.applyAcknowledgement(writes, delivery));
+    state =
+        applyTransaction(
+            state,
+            writes -> Outbox.applyAcknowledgement(writes, new CellId(0, "sender", "a"), delivery));
 
     assertThat(describeState(state, ""))
         .isEqualTo(

@@ -1,5 +1,6 @@
 package io.cellfleet.cli.backup;
 
+import com.google.common.collect.Sets;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.inspection.CellSelection;
 import io.cellfleet.cli.operator.Output;
@@ -16,6 +17,7 @@ import io.cellfleet.core.storage.state.ApplicationState;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
 import java.security.SecureRandom;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 
@@ -36,6 +38,10 @@ final class CellRestorer implements RestoreRun.Listener {
   private final long startDateSeconds;
   private final boolean fleetFinalized;
   private final RestorePlan plan;
+
+  /** With {@code --delete-newer}, the matching cells of the fleet before the backup was read. */
+  private final Set<CellId> initialCells;
+
   private long matchingCount;
   private long changedCount;
   private long deletedCount;
@@ -57,10 +63,14 @@ final class CellRestorer implements RestoreRun.Listener {
     if (options.deleteNewer() && !fleetFinalized) {
       throw new CommandException("--delete-newer needs a fleet whose upgrade is finalized");
     }
-    if (options.deleteNewer() && dryRun) {
+    if (options.deleteNewer()) {
       buckets.checkFleetLease(client.readLeaseVersion());
     }
-    this.plan = buckets.readPlan(options);
+    this.initialCells = options.deleteNewer() ? buckets.listFleetCells(options) : Set.of();
+    if (options.deleteNewer()) {
+      output.printProgress("The fleet has %d matching cells.".formatted(initialCells.size()));
+    }
+    this.plan = buckets.readPlan(options, initialCells);
   }
 
   void restoreCells() {
@@ -74,9 +84,6 @@ final class CellRestorer implements RestoreRun.Listener {
       printSummary();
     } else {
       checkPendingMessages();
-      output.printProgress(
-          "Waiting up to %d s, until the requests of any earlier restore have expired."
-              .formatted(RestoreClient.START_DELAY.toSeconds()));
       client.awaitEarlierDeadlines(startDateSeconds);
       client.importSchema(backupSchema);
       sendWithoutLocks();
@@ -100,7 +107,8 @@ final class CellRestorer implements RestoreRun.Listener {
           buckets.scanFleet(handler);
         };
     try {
-      new RestoreRun(plan, buckets::scanBackup, fleet, client, records, this)
+      new RestoreRun(
+              plan, buckets::scanBackup, fleet, initialCells::contains, client, records, this)
           .restoreCells(startDateSeconds)
           .join();
     } catch (CompletionException failure) {
@@ -122,13 +130,8 @@ final class CellRestorer implements RestoreRun.Listener {
                   sender.accept(buildRequest(cell, state));
                 }
               });
-              if (plan.getOptions().deleteNewer()) {
-                buckets.scanFleet((cell, _) -> {
-                  if (plan.isSelected(cell) && !plan.getBackupCells().contains(cell)) {
-                    sender.accept(buildRequest(cell, CellState.EMPTY));
-                  }
-                });
-              }
+              Sets.difference(initialCells, plan.getBackupCells())
+                  .forEach(cell -> sender.accept(buildRequest(cell, CellState.EMPTY)));
             },
             (cell, body) -> onReplaced(cell, ApplicationState.parseDifferenceCount(body)))
         .join();
@@ -146,8 +149,13 @@ final class CellRestorer implements RestoreRun.Listener {
   }
 
   @Override
-  public void onLocked(int cellCount) {
+  public void checkLaterEffects() {
     buckets.checkLaterEffects(plan, /* awaitPresent= */ true);
+  }
+
+  @Override
+  public void onLocked(int cellCount) {
+    buckets.checkBackupUnchanged();
     client.importSchema(backupSchema);
     output.printProgress("Locked %d cells.".formatted(cellCount));
   }

@@ -15,7 +15,9 @@ import io.cellfleet.core.storage.lease.LeaseVersion;
 import io.cellfleet.core.storage.schema.SchemaImport;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
+import java.util.LinkedHashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -50,14 +52,25 @@ record RestoreBuckets(
   /** Omits the members of cell types that are not restored, which the fleet need not have. */
   RecordedSchema readBackupSchema() {
     try (BucketConnection connection = backup.openConnection()) {
+      var _ = backup.verifyCopy(connection);
       return SchemaImport.selectCellTypes(
           connection.findSchema().orElse(RecordedSchema.getDefaultInstance()),
           selection.createTypeFilter());
     }
   }
 
+  /**
+   * Fails if an incremental backup has begun to replace the copy since its first read. Once the
+   * restore has its record, no backup of this fleet begins to.
+   */
+  void checkBackupUnchanged() {
+    try (BucketConnection connection = backup.openConnection()) {
+      var _ = backup.verifyCopy(connection);
+    }
+  }
+
   /** Only a scan of all cells finds the messages that unselected ones have sent. */
-  RestorePlan readPlan(RestoreOptions options) {
+  RestorePlan readPlan(RestoreOptions options, Set<CellId> fleetCells) {
     SelectionMatches matches = selection.createMatches();
     var plan =
         new RestorePlan(
@@ -67,7 +80,7 @@ record RestoreBuckets(
                     !options.allowExternalEffects(),
                     handler.andThen((cell, _) -> matches.addCell(cell))));
     if (options.deleteNewer() && !matches.isComplete()) {
-      scanFleet((cell, _) -> matches.addCell(cell));
+      fleetCells.forEach(matches::addCell);
       matches.checkComplete("the fleet, like %s,".formatted(options.backupName()));
     } else {
       matches.checkComplete(options.backupName());
@@ -110,7 +123,18 @@ record RestoreBuckets(
         });
   }
 
-  /** Identifies the fleet's bucket in a dry run, which writes no record. */
+  /** Returns the cells in the fleet's bucket that match the filter of {@code options}. */
+  Set<CellId> listFleetCells(RestoreOptions options) {
+    Set<CellId> cells = new LinkedHashSet<>();
+    scanFleet((cell, _) -> {
+      if (options.filter().test(cell)) {
+        cells.add(cell);
+      }
+    });
+    return cells;
+  }
+
+  /** Identifies the fleet's bucket before the run has written a record. */
   void checkFleetLease(LeaseVersion expectedVersion) {
     try (BucketConnection connection = fleet.orElseThrow().openConnection()) {
       if (!connection.hasLeaseVersion(expectedVersion)) {

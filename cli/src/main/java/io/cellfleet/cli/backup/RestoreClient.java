@@ -54,9 +54,7 @@ public final class RestoreClient implements RestoreTarget {
   private RestoreClient(AdminClient admin, Output output) {
     this.admin = admin;
     this.output = output;
-    this.recentDateSeconds =
-        Suppliers.memoizeWithExpiration(
-            () -> requestDate("GET", "/v1/restore/date", new byte[0]), MAX_DATE_AGE);
+    this.recentDateSeconds = Suppliers.memoizeWithExpiration(this::readDateSeconds, MAX_DATE_AGE);
   }
 
   /** Returns a client of the first of {@code nodes} that answers, or else of the last. */
@@ -77,6 +75,10 @@ public final class RestoreClient implements RestoreTarget {
     return requestJson("GET", AdminClient.RESTORE_STATUS_PATH, new byte[0], "finalized")
         .path("finalized")
         .asBoolean();
+  }
+
+  long readDateSeconds() {
+    return requestDate("GET", "/v1/restore/date", new byte[0]);
   }
 
   LeaseVersion readLeaseVersion() {
@@ -103,10 +105,13 @@ public final class RestoreClient implements RestoreTarget {
   }
 
   /**
-   * Waits until every request without a lock that was sent before {@code startDateSeconds} has
-   * passed its deadline, and so cannot take effect after one of this run.
+   * Waits until every replacement that was sent before {@code startDateSeconds} has passed its
+   * deadline.
    */
   void awaitEarlierDeadlines(long startDateSeconds) {
+    output.printProgress(
+        "Waiting up to %d s, until the requests of any earlier restore have expired."
+            .formatted(START_DELAY.toSeconds()));
     Stopwatch stopwatch = Stopwatch.createStarted();
     while (recentDateSeconds.get() < startDateSeconds + START_DELAY.toSeconds()) {
       if (stopwatch.elapsed().compareTo(START_DELAY.plus(TIMEOUT)) > 0) {

@@ -14,6 +14,7 @@ import io.cellfleet.core.operations.restore.PendingMessage;
 import io.cellfleet.core.operations.restore.RestoreException;
 import io.cellfleet.core.operations.restore.RestoreOptions;
 import io.cellfleet.core.operations.restore.RestoreRecordWriter;
+import io.cellfleet.core.proto.RestoreRecord;
 import java.net.URI;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -124,10 +125,17 @@ public final class RestoreCommand implements Runnable {
     checkUsage(
         selection.isUnrestricted() && !all && !deleteNewer && !dryRun,
         "--abort ends the whole unfinished restore, and takes no cells, --delete-newer or --dry-run");
-    output.printProgress(
-        new RestoreRecordWriter(createClient(), new SecureRandom())
+    RestoreClient client = createClient();
+    Optional<RestoreRecord> aborted =
+        new RestoreRecordWriter(client, new SecureRandom())
             .abortRestore(allowExternalEffects)
-            .join()
+            .join();
+    // Without an unfinished restore, this run may repeat an abort that was interrupted in its wait.
+    if (aborted.map(RestoreRecord::getReplacing).orElse(allowExternalEffects)) {
+      client.awaitEarlierDeadlines(client.readDateSeconds());
+    }
+    output.printProgress(
+        aborted
             .map(record ->
                 "Aborted 'restore %s'. Its cells are unlocked, and %s."
                     .formatted(
@@ -151,7 +159,7 @@ public final class RestoreCommand implements Runnable {
         new RestoreOptions(
             time == null ? source : source + " --at " + time,
             selection.createCellFilter(),
-            all ? "--all" : selection.formatArguments(),
+            all ? RestoreOptions.ALL_CELLS : selection.formatArguments(),
             deleteNewer,
             allowExternalEffects);
     try (var buckets =

@@ -10,7 +10,6 @@ import com.google.protobuf.Parser;
 import io.cellfleet.core.Node;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.cell.execution.CellErrors;
-import io.cellfleet.core.cell.routing.ClientRequest;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.RestoreBatch;
@@ -106,13 +105,7 @@ final class RestoreEndpoint {
     batch.getRequestsList().forEach(request -> checkRequest(request, batch));
     long deadlineDateSeconds =
         batch.getDeadlineDateSeconds() == 0 ? Long.MAX_VALUE : batch.getDeadlineDateSeconds();
-    return Futures.mapAll(
-            batch.getRequestsList(),
-            request ->
-                node.handleClientRequest(
-                        ClientRequest.of(request).withMaxDeadline(deadlineDateSeconds),
-                        /* waitedNanos= */ 0)
-                    .thenApply(response -> response.outcome()))
+    return ReplacementGate.sendRequests(node, batch.getRequestsList(), deadlineDateSeconds)
         .thenApply(responses ->
             encodeJson(
                 Map.of(

@@ -275,6 +275,7 @@ public final class CheckoutWorkload {
                 new RestorePlan(ALL_CELLS, backup::forEach),
                 backup::forEach,
                 handler -> cellReader.get().forEach(handler),
+                _ -> true,
                 target,
                 new RestoreRecordWriter(target, random),
                 listener)

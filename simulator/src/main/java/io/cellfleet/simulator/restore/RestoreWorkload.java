@@ -211,6 +211,7 @@ public final class RestoreWorkload {
                 new RestorePlan(ALL_CELLS, source::forEach),
                 source::forEach,
                 handler -> cellReader.get().forEach(handler),
+                Set.copyOf(cellReader.get().keySet())::contains,
                 target,
                 records,
                 listener)

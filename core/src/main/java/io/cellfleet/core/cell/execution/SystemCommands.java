@@ -151,7 +151,12 @@ public final class SystemCommands {
         return finishBookkeeping(transaction, state, ByteString.EMPTY);
       }
       case ACKNOWLEDGEMENT -> {
-        Outbox.applyAcknowledgement(transaction, request.getAcknowledgement());
+        var sender =
+            new CellId(
+                CellId.computeHash(request.getType(), request.getId()),
+                request.getType(),
+                request.getId());
+        Outbox.applyAcknowledgement(transaction, sender, request.getAcknowledgement());
         return finishBookkeeping(transaction, state, ByteString.EMPTY);
       }
       case CONTINUATION -> {

@@ -7,19 +7,24 @@ import io.cellfleet.core.proto.RestoreReply;
 import io.cellfleet.core.proto.RestoreStep;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.MessageBalance;
 import io.cellfleet.core.storage.state.Outbox;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * The first phase of a restore: locks the selected cells, and collects their outbox entries.
  *
  * <p>Clients go on creating cells, so the newer cells are locked in rounds, each after a scan of
  * the fleet. The rounds end when no unlocked selected cell can have exchanged a message with a
- * locked one. The remaining ones count as created after the restore. Not thread-safe.
+ * locked one. The remaining ones count as created after the restore, and so does a cell without
+ * messages that a client has created since the run started. Not thread-safe.
  */
 final class CellLocker {
   private static final int MAX_SCAN_COUNT = 8;
@@ -27,6 +32,7 @@ final class CellLocker {
   private final RestorePlan plan;
   private final RestoreTarget target;
   private final CellSource fleet;
+  private final Predicate<CellId> existedAtStart;
   private final RestoreStep lockStep;
   private final Set<CellId> lockedCells = new LinkedHashSet<>();
   private final List<PendingMessage> outboxEntries = new ArrayList<>();
@@ -40,9 +46,18 @@ final class CellLocker {
    */
   private boolean needsRound = true;
 
+  private final Set<Long> receiptHashes = new HashSet<>();
   private long taskCount;
+  private long balanceSum;
+  private boolean hasAllBalances = true;
 
-  CellLocker(RestorePlan plan, RestoreTarget target, CellSource fleet, long number) {
+  CellLocker(
+      RestorePlan plan,
+      RestoreTarget target,
+      CellSource fleet,
+      Predicate<CellId> existedAtStart,
+      long number) {
+    this.existedAtStart = existedAtStart;
     this.plan = plan;
     this.target = target;
     this.fleet = fleet;
@@ -64,6 +79,26 @@ final class CellLocker {
     return taskCount;
   }
 
+  /** Returns whether a locked cell has reported a receipt for {@code message}. */
+  boolean hasReceipt(PendingMessage message) {
+    return receiptHashes.contains(message.computeHash());
+  }
+
+  /**
+   * Returns the sum of the balances of the locked cells, as if each had acknowledged the messages
+   * that another has received. Returns nothing if an owner runs a release without balances.
+   */
+  OptionalLong computeBalanceSum() {
+    return hasAllBalances
+        ? OptionalLong.of(
+            balanceSum
+                + outboxEntries.stream()
+                    .filter(message -> !message.entry().getDelivered() && hasReceipt(message))
+                    .mapToLong(PendingMessage::computeHash)
+                    .sum())
+        : OptionalLong.empty();
+  }
+
   CompletableFuture<Void> lockSelectedCells() {
     return lockCells(plan.getBackupCells())
         .thenCompose(
@@ -80,6 +115,9 @@ final class CellLocker {
           RestoreReply reply = RestoreRun.parseReply(body);
           needsRound |= reply.getHasFinishedMessages();
           taskCount += reply.getTaskCount();
+          balanceSum += reply.getMessageBalance();
+          hasAllBalances &= reply.hasMessageBalance();
+          receiptHashes.addAll(reply.getReceiptHashesList());
           reply
               .getOutboxEntriesList()
               .forEach(entry -> outboxEntries.add(new PendingMessage(cell, entry)));
@@ -95,7 +133,8 @@ final class CellLocker {
         .forEach(newerCells::add);
     needsRound |= !newerCells.isEmpty();
     fleet.scanCells((cell, state) -> {
-      if (needsLock(cell)) {
+      if (needsLock(cell)
+          && (existedAtStart.test(cell) || MessageBalance.mayHaveMessages(state.data()))) {
         newerCells.add(cell);
         needsRound |= mayHaveSentToRecentCell(cell, state);
       }

@@ -3,6 +3,7 @@ package io.cellfleet.core.operations.restore;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.Inbox;
+import io.cellfleet.core.storage.state.MessageBalance;
 import io.cellfleet.core.storage.state.Outbox;
 
 /** An entry of the outbox of {@code sender}. It may lack its argument. */
@@ -13,5 +14,9 @@ public record PendingMessage(CellId sender, OutboxEntry entry) {
 
   String getMessageKey() {
     return Inbox.getMessageKey(sender, entry);
+  }
+
+  long computeHash() {
+    return MessageBalance.hashMessage(getMessageKey());
   }
 }

@@ -17,4 +17,12 @@ public record RestoreOptions(
     Predicate<CellId> filter,
     String filterText,
     boolean deleteNewer,
-    boolean allowExternalEffects) {}
+    boolean allowExternalEffects) {
+  /** The {@link #filterText} of a filter that matches every cell. */
+  public static final String ALL_CELLS = "--all";
+
+  /** Returns whether no cell of the backup or of the fleet is outside the selection. */
+  boolean selectsEveryCell() {
+    return deleteNewer && filterText.equals(ALL_CELLS);
+  }
+}

@@ -11,6 +11,7 @@ import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.core.storage.state.Continuations;
 import io.cellfleet.core.storage.state.Inbox;
+import io.cellfleet.core.storage.state.MessageBalance;
 import io.cellfleet.core.storage.state.Outbox;
 import io.cellfleet.core.storage.state.Tasks;
 import java.nio.charset.StandardCharsets;
@@ -18,10 +19,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The cells that a restore selects, and the messages of those cells that had not taken effect at
@@ -31,11 +32,18 @@ public final class RestorePlan {
   private static final int MAX_FILTER_TEXT_LENGTH = 1_000;
 
   private final RestoreOptions options;
-  private final Set<CellId> backupCells = new LinkedHashSet<>();
+
+  /** For each selected cell of the backup, an upper bound for the size of its state and work. */
+  private final Map<CellId, Long> backupCellBytes = new LinkedHashMap<>();
+
   private final List<PendingMessage> pendingMessages = new ArrayList<>();
   private final Map<ByteString, ByteString> receipts = new HashMap<>();
   private long continuationCount;
   private long taskCount;
+  private boolean hasUnselectedCells;
+
+  /** The sum of {@link #computeBalance} over the selected cells of the backup. */
+  private long balanceSum;
 
   /**
    * {@code backup} must also have the cells that do not match the filter, unless {@code options}
@@ -45,9 +53,12 @@ public final class RestorePlan {
     this.options = options;
     backup.scanCells((cell, state) -> {
       if (options.filter().test(cell)) {
-        backupCells.add(cell);
+        backupCellBytes.put(cell, state.data().getEncodedBytes());
+        balanceSum += MessageBalance.readBalance(state.data());
         continuationCount += Continuations.streamContinuations(state.data()).count();
         taskCount += Tasks.streamTasks(state.data()).count();
+      } else {
+        hasUnselectedCells = true;
       }
       // Copy each receipt, because the original shares the array of its layer block and would keep
       // that
@@ -62,6 +73,8 @@ public final class RestorePlan {
               pendingMessages.add(
                   new PendingMessage(cell, entry.toBuilder().clearArgument().build())));
     });
+    balanceSum +=
+        sumUnacknowledged(pendingMessages.stream().filter(message -> isSelected(message.sender())));
     pendingMessages.removeIf(message ->
         hasTakenEffect(message)
             || !(isSelected(message.sender()) || isSelected(message.getReceiver())));
@@ -73,11 +86,11 @@ public final class RestorePlan {
 
   /** Returns the selected cells that the backup has. */
   public Set<CellId> getBackupCells() {
-    return Collections.unmodifiableSet(backupCells);
+    return Collections.unmodifiableSet(backupCellBytes.keySet());
   }
 
   public boolean isSelected(CellId cell) {
-    return options.deleteNewer() ? options.filter().test(cell) : backupCells.contains(cell);
+    return options.deleteNewer() ? options.filter().test(cell) : backupCellBytes.containsKey(cell);
   }
 
   /**
@@ -90,6 +103,45 @@ public final class RestorePlan {
         () ->
             checkTasks(
                 taskCount, "were pending at the backup, and would run again under their keys"));
+  }
+
+  /**
+   * Throws {@link RestoreException} if a message has crossed the boundary of the selection since
+   * the backup. {@code currentSum} is the sum of the balances that the selected cells have now.
+   */
+  void checkBalance(long currentSum) {
+    // The backup may be from another fleet, or have counted only one end of a message.
+    boolean isClosed = currentSum == balanceSum || (currentSum == 0 && !hasUnselectedCells);
+    if (!isClosed && !options.selectsEveryCell() && !options.allowExternalEffects()) {
+      throw new RestoreException(
+          "the selected cells have exchanged messages with unselected ones since the backup, so only"
+              + " one end of each would be undone. Select both ends (a cell that the backup lacks"
+              + " needs --delete-newer), or pass --allow-external-effects");
+    }
+  }
+
+  /**
+   * Returns the {@link MessageBalance} of {@code cell} in the backup, as if it had acknowledged
+   * each of its messages that has been received.
+   */
+  long computeBalance(CellId cell, CellState backupState) {
+    return MessageBalance.readBalance(backupState.data())
+        + sumUnacknowledged(
+            Outbox.streamEntries(backupState.data()).map(entry -> new PendingMessage(cell, entry)));
+  }
+
+  private long sumUnacknowledged(Stream<PendingMessage> messages) {
+    return messages
+        .filter(message -> !message.entry().getDelivered() && hasTakenEffect(message))
+        .mapToLong(PendingMessage::computeHash)
+        .sum();
+  }
+
+  /**
+   * Returns an upper bound for the bytes that the backup adds to the replacement of {@code cell}.
+   */
+  long getBackupBytes(CellId cell) {
+    return backupCellBytes.getOrDefault(cell, 0L);
   }
 
   void checkTasks(long pendingCount, String description) {
@@ -182,7 +234,7 @@ public final class RestorePlan {
   long computeSelectionHash() {
     return options.deleteNewer()
         ? Hashing.sha256().hashString(options.filterText(), StandardCharsets.UTF_8).asLong()
-        : backupCells.stream().mapToLong(CellId::hash).sum();
+        : getBackupCells().stream().mapToLong(CellId::hash).sum();
   }
 
   String formatDescription() {

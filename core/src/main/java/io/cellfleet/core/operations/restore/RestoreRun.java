@@ -7,6 +7,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.RestorePhase;
 import io.cellfleet.core.proto.RestoreReply;
@@ -19,6 +20,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * One run of a restore: it locks all selected cells, replaces them, and unlocks them.
@@ -28,16 +30,24 @@ import java.util.function.BiConsumer;
  *
  * @param backup has at least the selected cells of the backup
  * @param fleet the cells of the running fleet, which are read only to delete the newer ones
+ * @param existedAtStart whether a matching cell was in the fleet when the operator started the run
  */
 public record RestoreRun(
     RestorePlan plan,
     CellSource backup,
     CellSource fleet,
+    Predicate<CellId> existedAtStart,
     RestoreTarget target,
     RestoreRecordWriter records,
     Listener listener) {
+  /** The limit of a body on the admin API, less a margin for a request's other fields. */
+  private static final long MAX_REPLACEMENT_BYTES = 2 * Tuning.DEFAULT.maxCellBytes() - (1 << 20);
+
   /** Receives the progress of a run. Its calls do not overlap. */
   public interface Listener {
+    /** All selected cells are locked. Throws {@link RestoreException} to refuse the restore. */
+    default void checkLaterEffects() {}
+
     /** All selected cells are locked, and the restore is not refused. No cell is replaced yet. */
     void onLocked(int cellCount);
 
@@ -59,20 +69,22 @@ public record RestoreRun(
     return records
         .beginRun(plan, minNumber)
         .thenCompose(_ -> {
-          var locker = new CellLocker(plan, target, fleet, records.getRecord().getNumber());
+          var locker =
+              new CellLocker(plan, target, fleet, existedAtStart, records.getRecord().getNumber());
           return locker
               .lockSelectedCells()
-              .thenRun(() -> checkLockedCells(locker))
+              .thenApply(_ -> checkLockedCells(locker))
               .exceptionallyCompose(this::abortUnlessReplacing)
-              .thenCompose(_ -> records.beginReplacing())
-              .thenCompose(_ -> replaceCells(locker))
+              .thenCompose(cancellations ->
+                  records.beginReplacing().thenCompose(_ -> replaceCells(locker, cancellations)))
               .thenCompose(_ -> records.endRestore())
               .thenRun(listener::onEnded)
               .thenCompose(_ -> unlockCells(locker.getLockedCells()));
         });
   }
 
-  private void checkLockedCells(CellLocker locker) {
+  private Cancellations checkLockedCells(CellLocker locker) {
+    var cancellations = new Cancellations(locker);
     RestoreException.runChecks(
         () ->
             plan.checkBoundary(
@@ -82,26 +94,37 @@ public record RestoreRun(
                 "are pending now"),
         () ->
             plan.checkTasks(
-                locker.getTaskCount(), "are pending now, and would be dropped without an outcome"));
+                locker.getTaskCount(), "are pending now, and would be dropped without an outcome"),
+        listener::checkLaterEffects,
+        () -> {
+          // An earlier run has passed this check, and has left the balances of only some cells.
+          if (!records.getRecord().getReplacing()) {
+            locker.computeBalanceSum().ifPresent(plan::checkBalance);
+          }
+        },
+        () -> locker.getLockedCells().forEach(cell -> checkReplacementSize(cell, cancellations)));
     listener.onLocked(locker.getLockedCells().size());
+    return cancellations;
   }
 
-  private CompletableFuture<Void> abortUnlessReplacing(Throwable failure) {
+  private void checkReplacementSize(CellId cell, Cancellations cancellations) {
+    long bytes =
+        plan.getBackupBytes(cell) + cancellations.buildPartialStep(cell).getSerializedSize();
+    if (bytes > MAX_REPLACEMENT_BYTES) {
+      throw new RestoreException(
+          ("the state and messages of %s/%s, in the backup and now, have %d bytes, expected at most"
+                  + " %d. Let its pending messages finish, or leave it out of the selection")
+              .formatted(cell.type(), cell.id(), bytes, MAX_REPLACEMENT_BYTES));
+    }
+  }
+
+  private <T> CompletableFuture<T> abortUnlessReplacing(Throwable failure) {
     return records.getRecord().getReplacing()
         ? failedFuture(failure)
         : records.endRestore().handle((_, _) -> null).thenCompose(_ -> failedFuture(failure));
   }
 
-  private CompletableFuture<Void> replaceCells(CellLocker locker) {
-    ListMultimap<CellId, ByteString> outboxKeys = ArrayListMultimap.create();
-    ListMultimap<CellId, String> messageKeys = ArrayListMultimap.create();
-    // An earlier run may have marked an entry as delivered without writing its receipt.
-    for (PendingMessage message : locker.getOutboxEntries()) {
-      if (locker.getLockedCells().contains(message.getReceiver())) {
-        outboxKeys.put(message.sender(), Outbox.getKey(message.entry()));
-        messageKeys.put(message.getReceiver(), message.getMessageKey());
-      }
-    }
+  private CompletableFuture<Void> replaceCells(CellLocker locker, Cancellations cancellations) {
     return target.sendRequests(
         sender ->
             scanNewStates(
@@ -109,8 +132,8 @@ public record RestoreRun(
                 (cell, state) -> {
                   RestoreStep step =
                       buildStep(RestorePhase.RESTORE_REPLACED)
-                          .addAllCancelledOutboxKeys(outboxKeys.get(cell))
-                          .addAllCancelledMessageKeys(messageKeys.get(cell))
+                          .mergeFrom(cancellations.buildPartialStep(cell))
+                          .setMessageBalance(plan.computeBalance(cell, state))
                           .addAllResentMessages(plan.listResentMessages(cell, state))
                           .setWork(plan.buildRestoredWork(cell, state))
                           .build();
@@ -162,6 +185,35 @@ public record RestoreRun(
       return RestoreReply.parseFrom(body);
     } catch (InvalidProtocolBufferException failure) {
       throw new IllegalStateException("Cannot parse the reply to a restore step", failure);
+    }
+  }
+
+  /** The steps that cancel the current messages between the locked cells, at both of their ends. */
+  private static final class Cancellations {
+    private final ListMultimap<CellId, ByteString> outboxKeys = ArrayListMultimap.create();
+    private final ListMultimap<CellId, String> messageKeys = ArrayListMultimap.create();
+
+    /** Omits what an earlier run has written, so that a step does not grow with each run. */
+    Cancellations(CellLocker locker) {
+      for (PendingMessage message : locker.getOutboxEntries()) {
+        if (locker.getLockedCells().contains(message.getReceiver())) {
+          if (!message.entry().getDelivered()) {
+            outboxKeys.put(message.sender(), Outbox.getKey(message.entry()));
+          }
+          // An earlier run may have marked an entry as delivered without writing its receipt.
+          if (!locker.hasReceipt(message)) {
+            messageKeys.put(message.getReceiver(), message.getMessageKey());
+          }
+        }
+      }
+    }
+
+    /** Returns a step that has only the cancellations of {@code cell}. */
+    RestoreStep buildPartialStep(CellId cell) {
+      return RestoreStep.newBuilder()
+          .addAllCancelledOutboxKeys(outboxKeys.get(cell))
+          .addAllCancelledMessageKeys(messageKeys.get(cell))
+          .build();
     }
   }
 }

@@ -42,13 +42,19 @@ public final class Inbox {
   }
 
   public static void addReceipt(Transaction transaction, String messageKey) {
-    transaction.writeKey(getReceiptKey(messageKey), ByteString.EMPTY);
+    writeReceipt(transaction, messageKey, ByteString.EMPTY);
   }
 
   /** Adds the receipt of a call, from which each repeat of its delivery gets {@code outcome}. */
   public static void addCallReceipt(
       Transaction transaction, String messageKey, StoredOutcome outcome) {
-    transaction.writeKey(getReceiptKey(messageKey), outcome.toByteString());
+    writeReceipt(transaction, messageKey, outcome.toByteString());
+  }
+
+  private static void writeReceipt(Transaction transaction, String messageKey, ByteString value) {
+    ByteString key = getReceiptKey(messageKey);
+    transaction.writeKey(key, value);
+    MessageBalance.addReceipt(transaction, key);
   }
 
   /** Returns the value of a receipt. It is empty for a message, and after the release. */

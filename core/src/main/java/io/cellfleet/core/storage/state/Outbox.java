@@ -89,10 +89,12 @@ public final class Outbox {
    * nothing. A later wakeup repeats the steps of the keys beyond {@link #MAX_ACKNOWLEDGED_KEYS}.
    */
   public static void applyAcknowledgement(
-      Transaction transaction, Acknowledgement acknowledgement) {
+      Transaction transaction, CellId sender, Acknowledgement acknowledgement) {
     for (ByteString key :
         Iterables.limit(acknowledgement.getDeliveredKeysList(), MAX_ACKNOWLEDGED_KEYS)) {
-      markDelivered(transaction, key);
+      markDelivered(transaction, key)
+          .ifPresent(
+              entry -> MessageBalance.addDelivery(transaction, Inbox.getMessageKey(sender, entry)));
     }
     Iterables.limit(acknowledgement.getReleasedKeysList(), MAX_ACKNOWLEDGED_KEYS)
         .forEach(transaction::deleteKey);
@@ -101,19 +103,17 @@ public final class Outbox {
     }
   }
 
-  /** Ends the deliveries of the entry with {@code key}, if it exists. */
-  static void markDelivered(Transaction transaction, ByteString key) {
+  /** Ends the deliveries of the entry with {@code key}, and returns it if it was undelivered. */
+  static Optional<OutboxEntry> markDelivered(Transaction transaction, ByteString key) {
     ByteString value = transaction.readKey(key);
-    if (value != null) {
-      transaction.writeKey(
-          key,
-          SystemKeys.parseValue(value, OutboxEntry.parser()).toBuilder()
-              .setDelivered(true)
-              .clearArgument()
-              .clearSeed()
-              .build()
-              .toByteString());
+    if (value == null) {
+      return Optional.empty();
     }
+    OutboxEntry entry = SystemKeys.parseValue(value, OutboxEntry.parser());
+    transaction.writeKey(
+        key,
+        entry.toBuilder().setDelivered(true).clearArgument().clearSeed().build().toByteString());
+    return entry.getDelivered() ? Optional.empty() : Optional.of(entry);
   }
 
   /**

@@ -41,6 +41,11 @@ public final class RestoreSteps {
     return readProgress(data).getNumber() > 0;
   }
 
+  /** Returns the version that a restore has most recently overwritten with other keys, or 0. */
+  public static long readReplacedVersion(Table data) {
+    return readProgress(data).getReplacedVersion();
+  }
+
   /** {@code run} is the new application state, which only a replacement has. */
   public static ExecutionResult executeStep(RestoreStep step, ByteString run, CellState state) {
     RestoreProgress progress = readProgress(state.data());
@@ -62,27 +67,22 @@ public final class RestoreSteps {
               ErrorKind.INVALID_ARGUMENT,
               "invalid_argument",
               "A message to send again is malformed: " + failure.getMessage()));
-    } catch (Transaction.LimitExceededError _) {
-      return new ExecutionResult.Failed(
-          buildError(
-              ErrorKind.TOO_LARGE,
-              "messages_too_large",
-              "The cell's cancelled and resent messages exceed %d bytes"
-                  .formatted(Transaction.MAX_BUFFERED_BYTES)));
     }
   }
 
   private static ExecutionResult lockCell(RestoreStep step, RestoreProgress progress, Table data) {
     Transaction transaction = openTransaction(data);
     if (progress.getNumber() < step.getNumber()) {
-      writeProgress(transaction, step, 0);
+      writeProgress(transaction, step, 0, progress.getReplacedVersion());
     } else if (!isInPhase(progress, step.getNumber(), RestorePhase.RESTORE_LOCKED)) {
       return refuseStep(step, progress);
     }
     RestoreReply.Builder reply =
         RestoreReply.newBuilder()
             .setHasFinishedMessages(Outbox.hasFinishedMessages(data))
-            .setTaskCount((int) Tasks.streamTasks(data).count());
+            .setTaskCount((int) Tasks.streamTasks(data).count())
+            .setMessageBalance(MessageBalance.readBalance(data));
+    MessageBalance.streamReceiptHashes(data).forEach(reply::addReceiptHashes);
     Outbox.streamEntries(data)
         .forEach(entry -> reply.addOutboxEntries(entry.toBuilder().clearArgument()));
     return new ExecutionResult.Returned(reply.build().toByteString(), transaction.takeMutations());
@@ -103,13 +103,20 @@ public final class RestoreSteps {
     }
     long changedKeyCount = ApplicationState.parseDifferenceCount(replacement.body());
     Transaction transaction = openTransaction(state.data());
-    writeProgress(transaction, step, changedKeyCount);
+    writeProgress(
+        transaction,
+        step,
+        changedKeyCount,
+        changedKeyCount > 0 ? state.version() : progress.getReplacedVersion());
     step.getCancelledOutboxKeysList().forEach(key -> Outbox.markDelivered(transaction, key));
     // The receipt rejects a delivery that is still in the network.
     for (String messageKey : step.getCancelledMessageKeysList()) {
       if (!Inbox.isReceived(state, messageKey)) {
         Inbox.addReceipt(transaction, messageKey);
       }
+    }
+    if (step.hasMessageBalance()) {
+      MessageBalance.writeBalance(transaction, step.getMessageBalance());
     }
     List<OutboxEntry> resentMessages = new ArrayList<>();
     for (ByteString message : step.getResentMessagesList()) {
@@ -129,7 +136,7 @@ public final class RestoreSteps {
     Transaction transaction = openTransaction(data);
     if (progress.getPhase() != RestorePhase.RESTORE_UNLOCKED
         && progress.getNumber() <= step.getNumber()) {
-      writeProgress(transaction, step, 0);
+      writeProgress(transaction, step, 0, progress.getReplacedVersion());
     }
     return new ExecutionResult.Returned(ByteString.EMPTY, transaction.takeMutations());
   }
@@ -146,13 +153,14 @@ public final class RestoreSteps {
   }
 
   private static void writeProgress(
-      Transaction transaction, RestoreStep step, long changedKeyCount) {
+      Transaction transaction, RestoreStep step, long changedKeyCount, long replacedVersion) {
     transaction.writeKey(
         SystemKeys.RESTORE_PROGRESS,
         RestoreProgress.newBuilder()
             .setNumber(step.getNumber())
             .setPhase(step.getPhase())
             .setChangedKeyCount(changedKeyCount)
+            .setReplacedVersion(replacedVersion)
             .build()
             .toByteString());
   }
@@ -160,6 +168,8 @@ public final class RestoreSteps {
   private static Transaction openTransaction(Table data) {
     var transaction = new Transaction(data);
     transaction.allowWrites();
+    // The request and the cell bound a step, and a locked cell could not reduce its messages.
+    transaction.removeSizeLimit();
     return transaction;
   }
 

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Buffers one invocation's writes over an immutable snapshot. Rollback is discarding the buffer.
  *
- * <p>Invariant: reads reflect the buffered writes, which never exceed {@link #MAX_BUFFERED_BYTES}.
- * Owned by the worker thread that runs the invocation.
+ * <p>Invariant: reads reflect the buffered writes, which for cell code never exceed {@link
+ * #MAX_BUFFERED_BYTES}. Owned by the worker thread that runs the invocation.
  */
 public final class Transaction {
   /** Twice the default cell size limit, which the core enforces after execution. */
@@ -53,6 +53,7 @@ public final class Transaction {
 
   private boolean writable;
   private boolean cellDeleted;
+  private long maxBufferedBytes = MAX_BUFFERED_BYTES;
   private long bufferedBytes;
   private boolean limitExceeded;
 
@@ -68,6 +69,11 @@ public final class Transaction {
 
   public void allowWrites() {
     writable = true;
+  }
+
+  /** For a caller that runs no cell code, and whose input bounds its writes. */
+  void removeSizeLimit() {
+    maxBufferedBytes = Long.MAX_VALUE;
   }
 
   public void checkWritable() {
@@ -123,7 +129,7 @@ public final class Transaction {
         bufferedBytes
             + measureEntry(key, value)
             - (previous == null ? 0 : measureEntry(key, previous));
-    if (total > MAX_BUFFERED_BYTES) {
+    if (total > maxBufferedBytes) {
       limitExceeded = true;
       throw new LimitExceededError();
     }

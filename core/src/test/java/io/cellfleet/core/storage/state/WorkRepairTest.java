@@ -54,7 +54,7 @@ class WorkRepairTest {
       while (state.wakeupDateSeconds() > 0) {
         advanceWork(/* startsWorkflows= */ false);
       }
-      assertThat(state.data().countBytes(SystemKeys.OUTBOX_PREFIX, SystemKeys.RANGE_TOMBSTONE))
+      assertThat(state.data().countBytes(SystemKeys.OUTBOX_PREFIX, SystemKeys.MESSAGE_BALANCE))
           .isZero();
     }
   }
@@ -139,7 +139,7 @@ class WorkRepairTest {
           .addDeliveredKeys(Outbox.getKey(entry))
           .addOutcomes(CallOutcome.newBuilder().setTarget(entry.getTarget()).setOutcome(RESULT));
     }
-    Outbox.applyAcknowledgement(transaction, acknowledgement.build());
+    Outbox.applyAcknowledgement(transaction, new CellId(0, "sender", "a"), acknowledgement.build());
   }
 
   private void runHandler(Transaction transaction, Continuation ready, boolean startsWorkflows) {
