@@ -117,6 +117,21 @@ class BulkCommandsIT {
   }
 
   @Test
+  void reportsCallThatRestoreHasUndoneAndRepeatsLaterCall() {
+    runSuccessfully("backup", "--to=s3://cellfleet/copy");
+    assertThat(runCall("addNote", "--type=notebook").exitCode()).isZero();
+    runSuccessfully("restore", "--from=s3://cellfleet/copy", "notebook/old-a");
+
+    CommandResult repeat = runCall("addNote", "--type=notebook");
+
+    assertThat(repeat.exitCode()).isEqualTo(1);
+    assertThat(repeat.stdout()).contains("old-a: A restore has replaced", "Called 0 cells; 1");
+    assertThat(runCall("addNote", "notebook/old-a", "--key=again").exitCode()).isZero();
+    assertThat(runCall("addNote", "notebook/old-a", "--key=again").exitCode()).isZero();
+    assertThat(listNotes("old-a")).containsExactly("thé", "migrated");
+  }
+
+  @Test
   void callsNoCellIfOneTypeIsMistyped() {
     CommandResult result = runCall("addNote", "--type=notebook,notebok");
 
@@ -146,7 +161,7 @@ class BulkCommandsIT {
   void repeatedCallReachesEveryCellAfterResponsesHaveExpired(
       boolean applied, int expectedExitCode, String expectedSummary) throws IOException {
     Set<String> paths = ConcurrentHashMap.newKeySet();
-    try (var server = new StubServer()) {
+    try (var server = startFinalizedStub()) {
       server.addRoute(
           "/v1/cells/notebook/",
           exchange -> {
@@ -165,6 +180,36 @@ class BulkCommandsIT {
       assertThat(result.stdout()).contains(expectedSummary);
     }
     assertThat(paths).hasSize(2);
+  }
+
+  @Test
+  void skipsCellThatIsDeletedAfterScan() throws IOException {
+    try (var server = startFinalizedStub()) {
+      server.addRoute(
+          "/v1/cells/notebook/",
+          exchange -> {
+            exchange.getResponseHeaders().set("Cell-Outcome-Recorded", "true");
+            return "*".equals(exchange.getRequestHeaders().getFirst("If-Match"))
+                ? new StubServer.Response(
+                    412, "{\"code\": \"precondition_failed\", \"retryable\": false}")
+                : new StubServer.Response(200, "{}");
+          });
+
+      CommandResult result =
+          runSuccessfully(
+              "call", "--url=" + server.getAddress(), "--method=addNote", "--type=notebook");
+
+      assertThat(result.stdout()).contains("Called 0 cells", "Skipped 2 cells");
+    }
+  }
+
+  private static StubServer startFinalizedStub() throws IOException {
+    var server = new StubServer();
+    server.addRoute(
+        "/v1/routes",
+        _ ->
+            new StubServer.Response(200, "{\"isFinalized\": true, \"nodes\": [], \"shards\": []}"));
+    return server;
   }
 
   private CommandResult runCall(String method, String... flags) {

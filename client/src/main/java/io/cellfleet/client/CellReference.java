@@ -30,10 +30,31 @@ public final class CellReference {
    * PreconditionFailedException}. This replaces any other precondition.
    */
   public CellReference withExpectedVersion(long version) {
+    return new CellReference(client, type, id, Map.of(CellRequest.IF_MATCH, formatTag(version)));
+  }
+
+  /** Like {@link #withExpectedVersion}, but calls run only if the cell has state or an alarm. */
+  public CellReference withExpectedPresence() {
+    return new CellReference(client, type, id, Map.of(CellRequest.IF_MATCH, "*"));
+  }
+
+  /**
+   * Like {@link #withExpectedPresence()}, but commands also require that the cell no longer has
+   * {@code formerVersion}. Queries are refused.
+   */
+  public CellReference withExpectedPresence(long formerVersion) {
+    return new CellReference(
+        client,
+        type,
+        id,
+        Map.of(CellRequest.IF_MATCH, "*", CellRequest.IF_NONE_MATCH, formatTag(formerVersion)));
+  }
+
+  private static String formatTag(long version) {
     if (version < 0) {
       throw new IllegalArgumentException("version=%d is negative".formatted(version));
     }
-    return new CellReference(client, type, id, Map.of(CellRequest.IF_MATCH, "\"" + version + "\""));
+    return "\"" + version + "\"";
   }
 
   /**

@@ -10,18 +10,22 @@ import io.cellfleet.cli.operator.Output;
 import io.cellfleet.cli.operator.ProgressPrinter;
 import io.cellfleet.client.CellException;
 import io.cellfleet.client.CellFailedException;
+import io.cellfleet.client.CellReference;
 import io.cellfleet.client.CellRejectedException;
 import io.cellfleet.client.FleetClient;
+import io.cellfleet.client.PreconditionFailedException;
 import io.cellfleet.client.ResultExpiredException;
 import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.state.ApplicationState;
 import io.cellfleet.core.storage.state.CellId;
+import io.cellfleet.core.storage.state.RestoreSteps;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,6 +53,7 @@ import tools.jackson.databind.json.JsonMapper;
     })
 public final class CallCommand implements Runnable {
   private static final int MAX_CONCURRENCY = 1_024;
+  private static final String KEY_REUSED_CODE = "idempotency_key_reused";
 
   /** Latency does not matter here, and the answer to a hedge would count as a replay. */
   private static final Duration HEDGE_DELAY = Duration.ofSeconds(5);
@@ -105,6 +110,11 @@ public final class CallCommand implements Runnable {
 
   private final AtomicLong calledCount = new AtomicLong();
   private final AtomicLong replayedCount = new AtomicLong();
+  private final AtomicLong deletedCount = new AtomicLong();
+
+  /** For each cell that a restore has changed, the latest version that one has overwritten. */
+  private final Map<CellId, Long> replacedVersions = new HashMap<>();
+
   private volatile boolean stopped;
 
   @Override
@@ -125,7 +135,12 @@ public final class CallCommand implements Runnable {
     output.printProgress(
         "Called %d cells; %d more had it from an earlier attempt under this --key."
             .formatted(calledCount.get(), replayedCount.get()));
-    long remainingCount = cells.size() - calledCount.get() - replayedCount.get();
+    if (deletedCount.get() > 0) {
+      output.printProgress(
+          "Skipped %d cells that were deleted meanwhile.".formatted(deletedCount.get()));
+    }
+    long remainingCount =
+        cells.size() - calledCount.get() - replayedCount.get() - deletedCount.get();
     if (remainingCount > 0) {
       throw new CommandException(
           "%d cells have not confirmed the command%s"
@@ -161,6 +176,10 @@ public final class CallCommand implements Runnable {
           states.forEach((cell, state) -> {
             if (matches.addCell(cell) && !ApplicationState.isEmpty(state)) {
               cells.add(cell);
+              long replacedVersion = RestoreSteps.readReplacedVersion(state.data());
+              if (replacedVersion > 0) {
+                replacedVersions.put(cell, replacedVersion);
+              }
             }
           });
           return true;
@@ -212,24 +231,46 @@ public final class CallCommand implements Runnable {
   private void callCell(FleetClient client, CellId cell, Object argument, String idempotencyKey) {
     try {
       boolean replayed =
-          client
-              .getCell(cell.type(), cell.id())
+          createReference(client, cell)
               .sendCommand(method, argument, Object.class, idempotencyKey)
               .replayed();
       (replayed ? replayedCount : calledCount).incrementAndGet();
     } catch (ResultExpiredException _) {
       replayedCount.incrementAndGet();
+    } catch (PreconditionFailedException _) {
+      deletedCount.incrementAndGet();
     } catch (CellException failure) {
+      boolean precedesRestore =
+          replacedVersions.containsKey(cell) && failure.getCode().equals(KEY_REUSED_CODE);
       // Every further call would also find no node, or have the same wrong method or token.
-      if (!isCellOutcome(failure)
+      if (!precedesRestore
+          && !isCellOutcome(failure)
           && (failure.getStatus() == 0 || calledCount.get() + replayedCount.get() == 0)) {
         stopped = true;
       }
-      String detail = String.valueOf(failure.getMessage());
+      String detail =
+          precedesRestore
+              ? "A restore has replaced the cell since it had a command under this --key, and has"
+                  + " undone that command unless the backup includes it. Another --key runs it again"
+              : String.valueOf(failure.getMessage());
       output.printResult(
           new FailedCall(cell.type(), cell.id(), failure.getStatus(), failure.getCode(), detail),
           CellSelection.formatCellName(cell) + ": " + Output.escapeText(detail));
     }
+  }
+
+  /**
+   * The command must not recreate a cell that has been deleted since the scan. The condition on the
+   * replaced version always holds, because versions only grow. It is part of the command's
+   * fingerprint, so the cell refuses a key that it got before its latest restore instead of
+   * replaying a success which that restore may have undone.
+   */
+  private CellReference createReference(FleetClient client, CellId cell) {
+    CellReference reference = client.getCell(cell.type(), cell.id());
+    Long replacedVersion = replacedVersions.get(cell);
+    return replacedVersion == null
+        ? reference.withExpectedPresence()
+        : reference.withExpectedPresence(replacedVersion);
   }
 
   /** Returns whether the cell has rejected the command or failed, now or in an earlier run. */
