@@ -6,6 +6,10 @@ import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.cell.routing.ClientRequest;
+import io.cellfleet.core.cell.subscription.Subscriber;
+import io.cellfleet.core.proto.CellError;
+import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
@@ -25,6 +29,7 @@ import io.cellfleet.core.storage.state.VersionFloor;
 import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,6 +79,50 @@ class LostCellTest {
       version = next.getReply().getVersion();
       assertThat(version).isEqualTo(newVersion + 1);
     }
+  }
+
+  @Test
+  void endsSubscriptionsToLostStateAndStartsNewOnesWithEmptyState() {
+    TestNode owner = fleet.startNode("owner");
+    fleet.startNode("other");
+    fleet.runSeconds(60);
+    String cellId = fleet.findCellOwnedBy("owner", node);
+    assertThat(node.sendRequest(buildWrite(cellId, "lost")).hasReply()).isTrue();
+    List<String> earlierEvents = subscribe(cellId);
+
+    discardShardContent(cellId);
+    owner.kill();
+    fleet.runSeconds(30);
+
+    assertThat(earlierEvents)
+        .hasSize(2)
+        .startsWith("lost")
+        .last()
+        .asString()
+        .contains("loss has been accepted");
+    assertThat(subscribe(cellId)).containsExactly("");
+  }
+
+  /** Returns a live list of the results, and of the failure's detail. */
+  private List<String> subscribe(String cellId) {
+    List<String> events = new ArrayList<>();
+    var _ =
+        node.node.subscribe(
+            ClientRequest.of(buildQuery(cellId).setSubscribed(true).build()),
+            0,
+            new Subscriber() {
+              @Override
+              public void acceptResult(CellReply result) {
+                events.add(result.getBody().toStringUtf8());
+              }
+
+              @Override
+              public void acceptFailure(CellError error) {
+                events.add(error.getDetail());
+              }
+            });
+    fleet.runSeconds(1);
+    return events;
   }
 
   /** Stores the argument. "sender" also sends it to "relay", and that to "receiver". */

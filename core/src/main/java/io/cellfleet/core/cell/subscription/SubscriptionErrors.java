@@ -35,6 +35,12 @@ public final class SubscriptionErrors {
           "result_changed",
           "The cell's new owner has another result for the same version, as after a deploy");
 
+  static final CellError STATE_LOST =
+      buildError(
+          ErrorKind.UNAVAILABLE,
+          "owner_unavailable",
+          "The cell's state was in an object whose loss has been accepted; subscribe again");
+
   private SubscriptionErrors() {}
 
   /** Returns the error for a {@code result} that exceeds the size of an event. */

@@ -106,6 +106,11 @@ final class SubscriptionGroup {
     return waitedNanos;
   }
 
+  /** Returns whether {@code accept-loss} has emptied the cell since the latest result. */
+  boolean isRewoundBy(CellReply result) {
+    return result.getGeneration() > maxGeneration && result.getVersion() < getVersion();
+  }
+
   /**
    * Passes {@code result} to the active subscribers, unless it is outdated or unchanged. If a new
    * owner has changed the result of their version, they must subscribe again.

@@ -174,6 +174,8 @@ public final class SubscriptionGroups {
     Optional<CellError> violation = SubscriptionErrors.findSizeViolation(result.getBody());
     if (violation.isPresent()) {
       failGroup(group, violation.get());
+    } else if (group.isRewoundBy(result)) {
+      failGroup(group, SubscriptionErrors.STATE_LOST);
     } else if (!group.tryReserveMemory(result.getBody().size())) {
       failGroup(group, SubscriptionErrors.OUT_OF_MEMORY);
     } else {
