@@ -299,7 +299,9 @@ class AcceptLossIT {
     assertThat(affected.values()).allMatch(cell -> cell.path("retainedVersion").asInt() == 2);
     assertThat(readLeaf("c0").getGeneration()).isGreaterThan(record.getGeneration());
     assertThat(listInlineKeys(record)).isNotEmpty();
-    assertThat(listInlineKeys(readLeaf("c0"))).containsAll(fileEntries);
+    assertThat(listInlineKeys(readLeaf("c0")))
+        .containsAll(fileEntries)
+        .containsAll(listInlineKeys(record));
     checkCells(affected);
     checkRepairedBucket();
   }

@@ -236,6 +236,7 @@ public final class OwnershipStore {
         .setGeneration(record.getGeneration())
         .setSequence(record.getCheckpointSequence())
         .setPreparationCount(record.getPreparationCount())
+        .setInlineKeyEntries(record.getKeys().getInlineEntries())
         .build();
   }
 
