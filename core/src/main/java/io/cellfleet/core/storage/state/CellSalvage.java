@@ -5,7 +5,9 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.cellfleet.core.proto.CellChange;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -41,6 +43,10 @@ public final class CellSalvage {
 
   private final CellId cell;
   private final List<CellChange> chain = new ArrayList<>();
+
+  /** The writes of discarded changes which prove that a message must not be delivered again. */
+  private final Map<ByteString, Optional<ByteString>> finishedMessages = new HashMap<>();
+
   private long version;
 
   private boolean mayLackChange;
@@ -62,6 +68,8 @@ public final class CellSalvage {
       lacksChange = true;
       if (CellChanges.deletesCell(change)) {
         appendChange(change);
+      } else {
+        finishedMessages.putAll(WrittenWork.findFinishedMessages(change));
       }
     } else if (change.getPreviousVersion() == version || change.getVersion() > version) {
       mayLackChange = false;
@@ -104,11 +112,23 @@ public final class CellSalvage {
   }
 
   /** A reused sequence number would match the receipt of a lost message. */
-  private static ByteString buildRepair(Table data, long floor) {
+  private ByteString buildRepair(Table data, long floor) {
     var transaction = new Transaction(data);
     transaction.allowWrites();
     transaction.writeKey(SystemKeys.OUTBOX_SEQUENCE, SystemKeys.encodeLong(floor));
-    WorkRepair.repairWork(transaction, data);
+    finishedMessages.forEach((key, value) -> {
+      if (data.get(key) != null) {
+        value.ifPresentOrElse(
+            entry -> transaction.writeKey(key, entry), () -> transaction.deleteKey(key));
+      }
+    });
+    ByteString messageWrites = encodeWrites(transaction);
+    transaction.allowWrites();
+    WorkRepair.repairWork(transaction, data.applyRun(messageWrites));
+    return encodeWrites(transaction);
+  }
+
+  private static ByteString encodeWrites(Transaction transaction) {
     return UnsafeByteOperations.unsafeWrap(SortedRun.encode(transaction.takeMutations()));
   }
 

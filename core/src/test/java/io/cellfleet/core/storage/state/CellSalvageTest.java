@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellChange;
+import io.cellfleet.core.proto.OutboxEntry;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -78,6 +79,17 @@ class CellSalvageTest {
 
     assertThat(buildState().version()).isEqualTo(5);
     assertThat(buildState().data().get(KEY)).isNull();
+  }
+
+  @Test
+  void sendsNoMessageAgainThatDiscardedChangeHasMarkedAsDelivered() {
+    OutboxEntry sent = OutboxEntry.newBuilder().setSequence(1).build();
+    OutboxEntry delivered = sent.toBuilder().setDelivered(true).build();
+    salvage.addChange(buildChange(0, 1, Outbox.getKey(sent), sent.toByteString()));
+    salvage.addGap();
+    salvage.addChange(buildChange(2, 3, Outbox.getKey(sent), delivered.toByteString()));
+
+    assertThat(Outbox.streamEntries(buildState().data())).containsExactly(delivered);
   }
 
   private void assertState(long version, String value) {
