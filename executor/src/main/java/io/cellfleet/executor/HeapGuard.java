@@ -269,11 +269,11 @@ final class HeapGuard {
     return System.nanoTime() - measurementEndNanos < 0;
   }
 
-  private static boolean isReserveInUse() {
+  static boolean isReserveInUse() {
     return getUsedBytes() > ProcessMemory.MAX_USED_HEAP_BYTES;
   }
 
-  private static long getUsedBytes() {
+  static long getUsedBytes() {
     Runtime runtime = Runtime.getRuntime();
     return runtime.totalMemory() - runtime.freeMemory();
   }

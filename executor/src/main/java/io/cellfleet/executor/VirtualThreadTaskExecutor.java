@@ -58,7 +58,7 @@ final class VirtualThreadTaskExecutor implements TaskExecutor {
       // Describing an application's exception runs application code, which can throw again.
       TaskResult attemptResult = createError("threw an exception that cannot be described");
       try {
-        attemptResult = attempt.runMethod();
+        attemptResult = TaskHeapGuard.runAttempt(attempt::runMethod);
       } finally {
         TaskResult finalResult = attemptResult;
         completions.execute(() -> finishAttempt(finalResult));
@@ -127,7 +127,10 @@ final class VirtualThreadTaskExecutor implements TaskExecutor {
     Application application = applications.get();
     TaskMethod task = application.findTask(type, method).orElseThrow();
     int concurrency = application.getTaskConcurrency();
+    // The usage includes garbage, which an idle node may never collect, so one attempt may always
+    // run.
     if (permits.size() >= concurrency
+        || (!permits.isEmpty() && HeapGuard.isReserveInUse())
         || permitCounts.count(task.toString()) >= Math.ceilDiv(concurrency, 2)) {
       return Optional.empty();
     }

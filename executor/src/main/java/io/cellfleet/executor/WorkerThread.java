@@ -51,7 +51,7 @@ public final class WorkerThread extends Thread {
 
   /**
    * Throws an {@link Error} if the calling thread runs an invocation that has been cancelled, or
-   * that the {@link HeapGuard} stops.
+   * that the {@link HeapGuard} stops, or a task that the {@link TaskHeapGuard} stops.
    */
   public static void checkCancellation() {
     if (currentThread() instanceof WorkerThread worker) {
@@ -59,6 +59,8 @@ public final class WorkerThread extends Thread {
         worker.abortInvocation();
       }
       worker.heapGuard.countCheck();
+    } else {
+      TaskHeapGuard.countCheck();
     }
   }
 

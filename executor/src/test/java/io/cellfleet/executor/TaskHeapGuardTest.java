@@ -1,0 +1,56 @@
+package io.cellfleet.executor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs one attempt on a small heap, with the checks that instrumented code has. */
+class TaskHeapGuardTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1000", "1000000"})
+  void stopsAttemptBeforeTheHeapIsFull(String arrayBytes) throws Exception {
+    assertThat(ChildJvm.runMain(TaskHeapGuardTest.class, directory, arrayBytes, "retain"))
+        .contains("the node's heap is nearly full");
+  }
+
+  @Test
+  void garbageStopsNoAttempt() throws Exception {
+    assertThat(ChildJvm.runMain(TaskHeapGuardTest.class, directory, "1000000", "discard"))
+        .isEqualTo("finished");
+  }
+
+  static void main(String[] arguments) throws Exception {
+    var attempt =
+        new FutureTask<>(() ->
+            TaskHeapGuard.runAttempt(() ->
+                allocateArrays(Integer.parseInt(arguments[1]), arguments[2].equals("retain"))));
+    Thread.ofVirtual().start(attempt);
+    ChildJvm.writeResult(Path.of(arguments[0]), attempt.get());
+  }
+
+  private static String allocateArrays(int arrayBytes, boolean retains) {
+    List<byte[]> arrays = new ArrayList<>();
+    try {
+      for (int index = 0; index < (1 << 30) / arrayBytes; index++) {
+        if (!retains) {
+          arrays.clear();
+        }
+        arrays.add(new byte[arrayBytes]);
+        WorkerThread.checkCancellation();
+      }
+      return "finished";
+    } catch (OutOfMemoryError error) {
+      arrays.clear();
+      return error.toString();
+    }
+  }
+}
