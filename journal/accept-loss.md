@@ -38,9 +38,20 @@ ownership records and a version mark. `CellFileTest` damages a file with a paged
 ## Not done
 
 - A damaged lease. Without it, the logs that its node used are unknown, so all would have to be sealed.
-- A key file, for which the runbook has another procedure.
-- Writing a running owner's resident cells, which would often avoid the loss of a layer altogether.
 - The simulator does not run the command.
+
+## Verdicts on the limits of 0.4.0
+
+The reasons why no fix is possible are a model's, and no second reader has tried to refute them yet.
+
+| Limit | Verdict |
+| --- | --- |
+| N1: a cell that was only in the lost object is not named, and reuses its versions | [Fixed](bugs/damage/lost-cell-numbers.md) for versions and messages, by a floor that replaces the 10⁹ above. Unless the cell is resident, its name has no other copy |
+| N2: a damaged segment that is a batch's only copy, or the last one, fails all cells of the failed nodes | No fix without another copy on the commit path. The lost bytes were the only record of which cells they changed, so serving any of those cells could return an older state. They fail loudly, and `accept-loss` keeps every other write |
+| N3: a damaged lease cannot be repaired or accepted | A refusal before any change: the command takes no key under `leases/`. A repair would be a new feature, which must seal every log of the fleet |
+| N4: resident cells, and intact writes after a gap, are discarded | [Fixed](bugs/damage/accept-loss-resident-cells.md) for whole resident cells. A write after a gap has no state to apply to |
+| N16: pending work takes effect twice, other cells keep the effects of lost writes, and a lost record forgets its keys | The [keys](bugs/damage/accept-loss-keys.md) are fixed. A task [keeps its key](task-keys.md), also if its handler runs again. A message is not sent again if any remaining change shows its delivery (`CellSalvageTest`). Otherwise only the lost bytes knew that, since a receiver forgets a message after 3 minutes: dropping it could lose it, so it is sent, and the cell is printed with `pendingWork`. Undoing an effect in another cell would discard that cell's acknowledged writes |
+| N29: the repair of a key file makes all cells forget their older keys | [Fixed](bugs/damage/accept-loss-keys.md) |
 
 ## Independent check
 
