@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Compiles and deploys successive versions of a cell class. A row gives the part that differs, with
@@ -635,6 +636,16 @@ class SchemaCheckTest {
     checkDeploys(
         "record S(%s) {} void openState(S s) { context.openValue(\"s\", S.class, s); }",
         "long net, long gross => long gross, long net", "c.s");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-37: The class file equals that of an added component",
+      withExceptions = AssertionError.class)
+  void refusesRenameWhoseOldNameGoesToNewComponent() throws Exception {
+    checkDeploys(
+        "record S(%s) {} void openState(S s) { context.openValue(\"s\", S.class, s); }",
+        "long cents => long netCents, long cents", "c.s");
   }
 
   @Test
