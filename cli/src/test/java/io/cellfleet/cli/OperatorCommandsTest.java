@@ -5,6 +5,7 @@ import static io.cellfleet.cli.CommandResult.runCommand;
 import static io.cellfleet.cli.NodeJson.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterators;
 import io.netty.pkitesting.CertificateBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -129,15 +130,23 @@ class OperatorCommandsTest {
 
   @Test
   void finalizeWaitsUntilEveryShardIsUpgraded() {
-    // The last shard is in no report while it moves, which gives the first 0.
-    Iterator<Integer> format1ShardCounts = List.of(3, 2, 0, 1, 0, 0).iterator();
+    // The last shard has no owner, and so is in no view, until the fourth finalization.
+    Iterator<Integer> format1ShardCounts =
+        Iterators.concat(List.of(3, 2).iterator(), Iterators.cycle(0));
+    Iterator<Boolean> awaitsUpgrade = List.of(true, true, true, false).iterator();
     server.addRoute(
         "/v1/fleet",
         _ -> new StubServer.Response(200, encodeFinalizedFleet(format1ShardCounts.next())));
-    addRoute("/v1/cluster-version/finalize", 200, encodeClusterVersion(2, true, "", ""));
+    server.addRoute(
+        "/v1/cluster-version/finalize",
+        _ ->
+            new StubServer.Response(
+                200,
+                encodeClusterVersion(2, true, "", "")
+                    .replace("{", "{\"awaitsShardUpgrade\": " + awaitsUpgrade.next() + ", ")));
 
     assertThat(runCommand(environment, "finalize").exitCode()).isZero();
-    assertThat(format1ShardCounts).isExhausted();
+    assertThat(awaitsUpgrade).isExhausted();
   }
 
   @Test

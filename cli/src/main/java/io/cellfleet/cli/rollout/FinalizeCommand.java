@@ -36,33 +36,37 @@ public final class FinalizeCommand implements Runnable {
     FleetReader reader = options.createClient();
     ClusterVersionView result = reader.finalizeClusterVersion();
     if (!noWait) {
-      waitForUpgradedShards(reader);
+      result = waitForUpgradedShards(reader, result);
     }
     output.printResult(result, result.formatText());
   }
 
   /**
-   * The shards of an unreachable node are unknown until it answers or has been fenced. The nodes'
-   * reports are not simultaneous, so a moving shard can be in none, and a second view must agree.
+   * A finalization's result shows the formats in the bucket, and a later view whether each owner
+   * has learned of its writes. The bucket is read again only once the nodes report no shard of
+   * format 1.
    */
-  private static void waitForUpgradedShards(FleetReader reader) {
+  private static ClusterVersionView waitForUpgradedShards(
+      FleetReader reader, ClusterVersionView firstResult) {
     Stopwatch elapsed = Stopwatch.createStarted();
-    boolean wasUpgraded = false;
+    ClusterVersionView result = firstResult;
     while (true) {
       FleetView fleet = reader.getFleet();
       long unreachableCount = fleet.nodes().stream().filter(node -> !node.isReachable()).count();
-      boolean isUpgraded = fleet.countFormat1Shards() == 0 && unreachableCount == 0;
-      if (isUpgraded && wasUpgraded) {
-        return;
+      boolean areOwnersUpgraded = fleet.countFormat1Shards() == 0 && unreachableCount == 0;
+      if (areOwnersUpgraded && !result.awaitsShardUpgrade()) {
+        return result;
       }
-      wasUpgraded = isUpgraded;
-      if (!isUpgraded && elapsed.elapsed().compareTo(UPGRADE_TIMEOUT) > 0) {
+      if (elapsed.elapsed().compareTo(UPGRADE_TIMEOUT) > 0) {
         throw new CommandException(
-            "the cluster version is finalized, but after %d minutes %d shards have yet to be upgraded and %d nodes are unreachable"
+            "the cluster version is finalized, but after %d minutes not every shard is upgraded: the nodes own %d of those, and %d nodes are unreachable"
                 .formatted(
                     UPGRADE_TIMEOUT.toMinutes(), fleet.countFormat1Shards(), unreachableCount));
       }
       Uninterruptibles.sleepUninterruptibly(Rollout.POLL_INTERVAL);
+      if (areOwnersUpgraded) {
+        result = reader.finalizeClusterVersion();
+      }
     }
   }
 }

@@ -38,11 +38,14 @@ public final class Finalizer {
   /** The schema is polled because a node may fail between its write and its announcement. */
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
 
+  private static final Duration SHARD_CHECK_TIMEOUT = Duration.ofMillis(1_500);
+
   private final TaskScope scope;
   private final LeaseKeeper lease;
   private final Membership membership;
   private final FinalizationStore store;
   private final FormatUpgrader upgrader;
+  private final ShardFormatCheck shardFormats;
   private CompletableFuture<Void> leaseUpgrade = completedFuture(null);
   private DualClockTimer sinceLastBlocker;
 
@@ -52,12 +55,14 @@ public final class Finalizer {
       LeaseKeeper lease,
       Membership membership,
       FinalizationStore store,
-      FormatUpgrader upgrader) {
+      FormatUpgrader upgrader,
+      ShardFormatCheck shardFormats) {
     this.scope = scope;
     this.lease = lease;
     this.membership = membership;
     this.store = store;
     this.upgrader = upgrader;
+    this.shardFormats = shardFormats;
     this.sinceLastBlocker = new DualClockTimer(scope, clock);
     if (lease.getDraftFormatVersion() >= FormatVersion.FORMAT_2) {
       membership.observeFinalization();
@@ -77,14 +82,22 @@ public final class Finalizer {
   /**
    * Finalizes even if that is postponed, unless an older node is live. Completes once this node's
    * lease has format 2 or the request is refused, and fails with {@link CorruptObjectException} if
-   * the schema is damaged.
+   * the schema or an ownership record is damaged.
    */
   public CompletableFuture<ClusterVersionStatus> forceFinalization() {
     CompletableFuture<Void> decided =
         membership.isFinalizationKnown()
             ? completedFuture(null)
             : finalizeUnlessBlocked(Releases::isOlder);
-    return decided.thenCompose(_ -> leaseUpgrade).thenApply(_ -> buildStatus());
+    return decided.thenCompose(_ -> leaseUpgrade).thenCompose(_ -> addShardUpgrade(buildStatus()));
+  }
+
+  private CompletableFuture<ClusterVersionStatus> addShardUpgrade(ClusterVersionStatus status) {
+    return status.getFinalized()
+        ? scope
+            .limitWait(shardFormats.checkAllUpgraded(), SHARD_CHECK_TIMEOUT, false)
+            .thenApply(upgraded -> status.toBuilder().setAwaitsShardUpgrade(!upgraded).build())
+        : completedFuture(status);
   }
 
   ClusterVersionStatus buildStatus() {

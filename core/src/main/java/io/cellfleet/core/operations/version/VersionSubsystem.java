@@ -30,7 +30,15 @@ public final class VersionSubsystem {
     var upgrader =
         new FormatUpgrader(context.scope(), lease, membership, cluster.statuses, log.host, shards);
     var store = new FinalizationStore(storage.bucket, context.config());
-    finalizer = new Finalizer(context.scope(), context.clock(), lease, membership, store, upgrader);
+    finalizer =
+        new Finalizer(
+            context.scope(),
+            context.clock(),
+            lease,
+            membership,
+            store,
+            upgrader,
+            new ShardFormatCheck(storage.ownershipRecords, shards));
 
     context.lifecycle().runAfterJoin(fencer::startTimers);
     context.lifecycle().runAfterJoin(upgrader::startTimers);

@@ -313,6 +313,31 @@ class FinalizationTest {
         new OwnershipStore(environment.scope, environment.createBucket()).createRoot());
   }
 
+  @Test
+  void forcedFinalizationReportsShardsOfFormat1ThatNoNodeOwns() {
+    TestNode survivor = startPostponingNode("a");
+    TestNode failing = startPostponingNode("b");
+    fleet.runSeconds(90);
+    List<String> unownedKeys =
+        failing.node.getReport().ownedShards().stream().map(name -> "shards/" + name).toList();
+    survivor.delayStoreRequests(
+        Duration.ofSeconds(30),
+        request ->
+            request instanceof StoreRequest.Replace write && unownedKeys.contains(write.key()));
+    failing.kill();
+    fleet.runSeconds(5);
+    forceFinalization(survivor);
+    fleet.runSeconds(10);
+
+    assertThat(survivor.node.getReport().gauges()).containsEntry("format_1_shards", 0L);
+    assertThat(forceFinalization(survivor).getAwaitsShardUpgrade()).isTrue();
+
+    survivor.store = environment.store;
+    fleet.runSeconds(60);
+    assertThat(forceFinalization(survivor).getAwaitsShardUpgrade()).isFalse();
+    assertFinalized(survivor);
+  }
+
   private ClusterVersionStatus forceFinalization(TestNode node) {
     return environment.loop.awaitResult(node.node.finalizeClusterVersion());
   }
