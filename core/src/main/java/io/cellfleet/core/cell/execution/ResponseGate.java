@@ -79,8 +79,8 @@ public final class ResponseGate {
 
   /**
    * Answers {@code invocation} with the error for {@code corruption}. A missing or damaged object
-   * is reported only after an ownership check, because a successor may have deleted it
-   * legitimately.
+   * is reported only after an ownership check that starts after the failed read, because a
+   * successor may have deleted it legitimately. An earlier check of the attempt does not show that.
    */
   void releaseCorruption(Invocation invocation, CorruptObjectException corruption) {
     CellResponse error = CellErrors.buildCorruptionResponse(corruption);
@@ -89,18 +89,34 @@ public final class ResponseGate {
       // of earlier attempts of the command.
       invocation.refuseRequest(error);
     } else {
-      releaseObservation(invocation, 0, error);
+      sendAfter(
+          ownershipCheck.confirmOwnership(),
+          invocation,
+          0,
+          ForwardResponse.newBuilder().setResponse(error));
     }
   }
 
   private void sendAfterConfirmation(
       Invocation invocation, long observedSequence, ForwardResponse.Builder answer) {
-    invocation.timer().startStage(Stage.READ_CHECK);
     // A date check is also an ownership check that started after the request arrived.
-    confirmations.runAfter(
+    sendAfter(
         invocation.dateChecked() || invocation.attempt().getSkipsOwnershipCheck()
             ? completedFuture(null)
             : ownershipCheck.confirmOwnership(),
+        invocation,
+        observedSequence,
+        answer);
+  }
+
+  private void sendAfter(
+      CompletableFuture<Void> confirmation,
+      Invocation invocation,
+      long observedSequence,
+      ForwardResponse.Builder answer) {
+    invocation.timer().startStage(Stage.READ_CHECK);
+    confirmations.runAfter(
+        confirmation,
         () ->
             commits.runAfter(
                 awaitDurability(invocation, observedSequence),

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.Futures;
+import io.cellfleet.core.cell.execution.CellErrors;
+import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.spi.StoreRequest;
@@ -164,6 +167,31 @@ class PagedCellTest {
     assertThat(writes).singleElement().extracting(CompletableFuture::resultNow).isEqualTo("1");
     assertThat(call("increment", 300)).isEqualTo("2");
     assertThat(call("increment", 700)).isEqualTo("2");
+  }
+
+  /** The owner loses the store after its date check, and its read of a page then finds no layer. */
+  @Test
+  void reportsNoMissingLayerWithoutOwnershipCheckAfterItsRead() {
+    assertThat(call("read", 0)).isEqualTo("0");
+    fleet.cellMethod =
+        (request, state) -> {
+          if (request.getDateUnconfirmed()) {
+            return new ExecutionResult.Failed(
+                CellError.newBuilder()
+                    .setKind(ErrorKind.UNAVAILABLE)
+                    .setCode(CellErrors.TIME_UNAVAILABLE_CODE)
+                    .build());
+          }
+          fleet.environment.store.objects.subMap("layers/", "layers0").clear();
+          node.delayStoreRequests(
+              Duration.ofHours(1),
+              sent ->
+                  !(sent instanceof StoreRequest.GetRange read
+                      && read.key().startsWith("layers/")));
+          return runMethod(request, state);
+        };
+
+    assertThat(call("read", 700)).endsWith("_unavailable");
   }
 
   private void restartNode() {
