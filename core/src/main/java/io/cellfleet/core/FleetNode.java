@@ -60,7 +60,7 @@ import org.jspecify.annotations.Nullable;
 public final class FleetNode implements Node {
 
   private static final Duration FLEET_QUERY_TIMEOUT = Duration.ofSeconds(4);
-  private static final Duration READINESS_TIMEOUT = Duration.ofMillis(900);
+
   private static final CellResponse NOT_JOINED =
       CellErrors.buildResponse(
           ErrorKind.UNAVAILABLE, "node_unavailable", "This node is joining or leaving the fleet");
@@ -189,11 +189,17 @@ public final class FleetNode implements Node {
 
   @Override
   public CompletableFuture<Boolean> confirmReadiness() {
-    return incarnation == null || !isReady()
-        ? completedFuture(false)
-        : scope
-            .limitWait(incarnation.cluster.readiness.confirmLease(), READINESS_TIMEOUT, false)
-            .thenApply(confirmed -> confirmed && isReady());
+    if (incarnation == null || !isReady()) {
+      return completedFuture(false);
+    }
+    CompletableFuture<Boolean> confirmed = incarnation.cluster.readiness.confirmLease();
+    Incarnation probed = incarnation;
+    // The probe never completes if its incarnation ends.
+    return confirmed.applyToEither(
+        scope
+            .waitUntil(() -> confirmed.isDone() || !probed.equals(incarnation) || !isReady())
+            .thenApply(_ -> false),
+        live -> live && isReady());
   }
 
   @Override

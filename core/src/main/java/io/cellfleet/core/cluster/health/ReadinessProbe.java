@@ -1,7 +1,6 @@
 package io.cellfleet.core.cluster.health;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
+import io.cellfleet.core.base.async.CoalescingTask;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.cluster.membership.Member;
 import io.cellfleet.core.cluster.membership.Membership;
@@ -9,6 +8,7 @@ import io.cellfleet.core.proto.Heartbeat;
 import io.cellfleet.core.proto.HeartbeatRequest;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.lease.BucketBarrier;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +18,9 @@ import java.util.function.Consumer;
 /**
  * Confirms for a health check that this incarnation is not fenced. Peers fence a silent node long
  * before its own clock shows its lease as lapsed, and such a node cannot be told.
+ *
+ * <p>Invariant: a check succeeds only on an answer to a request that was sent after its arrival.
+ * This node's clock may have stopped, so it confirms nothing.
  */
 public final class ReadinessProbe {
   /** Above the latency of a normal request to the store. */
@@ -25,11 +28,8 @@ public final class ReadinessProbe {
 
   private static final Duration PEER_TIMEOUT = Duration.ofMillis(500);
 
-  /**
-   * How long {@code result} is reused. It is shorter than the observation period of a {@link
-   * FailureVote}.
-   */
-  private static final Duration RESULT_TTL = Duration.ofMillis(200);
+  /** The checks that arrive within this interval share the next probe. */
+  private static final Duration MIN_PROBE_INTERVAL = Duration.ofMillis(100);
 
   /** With more peers, the health checks of the fleet are a large share of the store's reads. */
   private static final int MAX_SMALL_PEER_COUNT = 100;
@@ -39,8 +39,8 @@ public final class ReadinessProbe {
   private final BucketBarrier barrier;
   private final Membership membership;
   private final PeerObserver observer;
-  private CompletableFuture<Boolean> result = completedFuture(false);
-  private long startNanos;
+  private final CoalescingTask probeTask;
+  private CompletableFuture<Boolean> nextResult = new CompletableFuture<>();
 
   public ReadinessProbe(
       TaskScope scope,
@@ -53,20 +53,25 @@ public final class ReadinessProbe {
     this.barrier = barrier;
     this.membership = membership;
     this.observer = observer;
+    this.probeTask = new CoalescingTask(scope, MIN_PROBE_INTERVAL, this::startProbe);
   }
 
   /** Returns whether the store shows the lease as live, or half of the fleet knows of no fence. */
   public CompletableFuture<Boolean> confirmLease() {
-    if (result.isDone() && scope.hasElapsed(startNanos, RESULT_TTL)) {
-      startNanos = scope.readNanos();
-      // The GET of the lease precedes those of recoveries, and can take all of a throttled node's
-      // rate.
-      result =
-          bucket.isReadThrottled() && membership.getMembers().size() > MAX_SMALL_PEER_COUNT
-              ? askPeers(new CompletableFuture<>())
-              : askStore();
-    }
-    return result;
+    probeTask.requestRun();
+    return nextResult;
+  }
+
+  private void startProbe() {
+    CompletableFuture<Boolean> result = nextResult;
+    nextResult = new CompletableFuture<>();
+    // The GET of the lease precedes those of recoveries, and can take all of a throttled node's
+    // rate.
+    CompletableFuture<Boolean> probe =
+        bucket.isReadThrottled() && membership.getMembers().size() > MAX_SMALL_PEER_COUNT
+            ? askPeers(new CompletableFuture<>())
+            : askStore();
+    scope.spawn(probe.thenAccept(result::complete));
   }
 
   private CompletableFuture<Boolean> askStore() {
@@ -79,8 +84,8 @@ public final class ReadinessProbe {
   /**
    * Completes {@code confirmed} with true once half of the sampled peers have answered a heartbeat
    * without {@code caller_fenced}. A {@link FailureVote} needs a majority, so one of those peers
-   * would know of it. With fewer than two peers no vote can succeed, so silence leaves the decision
-   * to the lease's expiry. That is the last resort, because this node's clock may have stopped.
+   * would know of it. With fewer than two peers, a slow store is often the only source, so the
+   * check waits for it as long as a lease lasts.
    */
   private CompletableFuture<Boolean> askPeers(CompletableFuture<Boolean> confirmed) {
     List<Member> peers =
@@ -99,6 +104,6 @@ public final class ReadinessProbe {
             observer
                 .sendHeartbeat(peer, HeartbeatRequest.getDefaultInstance())
                 .thenAccept(answer -> answer.ifPresent(recordAnswer))));
-    return scope.limitWait(confirmed, PEER_TIMEOUT, peers.size() < 2);
+    return scope.limitWait(confirmed, peers.size() < 2 ? LeaseKeeper.TTL : PEER_TIMEOUT, false);
   }
 }

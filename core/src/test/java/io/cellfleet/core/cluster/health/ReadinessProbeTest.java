@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cellfleet.core.proto.Heartbeat;
 import io.cellfleet.core.proto.PeerResponse;
 import io.cellfleet.core.spi.PeerResult;
+import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
 import java.time.Duration;
@@ -85,12 +86,36 @@ class ReadinessProbeTest {
   }
 
   @Test
-  void staysReadyWithoutPeersWhileStoreStalls() {
+  void staysReadyWithoutPeersWhileStoreIsSlow() {
+    peers.forEach(TestNode::stop);
+    fleet.runSeconds(60);
+    victim.delayStoreRequests(
+        Duration.ofMillis(1_500), request -> request instanceof StoreRequest.Get);
+
+    assertThat(confirmReadiness()).isTrue();
+  }
+
+  /**
+   * A node whose clock was suspended cannot tell this from a fence by a node that has joined since.
+   */
+  @Test
+  void isNotReadyWithoutPeersIfStoreAnswersNothing() {
     peers.forEach(TestNode::stop);
     fleet.runSeconds(60);
     victim.store = (_, _, _) -> new CompletableFuture<>();
 
+    assertThat(confirmReadiness()).isFalse();
+  }
+
+  /** The node's clock may have been suspended between the two checks. */
+  @Test
+  void reusesNoEarlierConfirmation() {
+    fleet.runSeconds(60);
     assertThat(confirmReadiness()).isTrue();
+    victim.store = (_, _, _) -> new CompletableFuture<>();
+    victim.transport = (_, _) -> new CompletableFuture<>();
+
+    assertThat(confirmReadiness()).isFalse();
   }
 
   @Test
