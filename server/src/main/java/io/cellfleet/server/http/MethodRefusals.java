@@ -54,6 +54,8 @@ final class MethodRefusals {
 
   /**
    * Answers through the owner, if the refusal is final and no owner would run the command instead.
+   * An owner of 0.3.0 ignores the refusal, so it would run a handler or a query that the
+   * application has.
    */
   Route.Handler refuseKeyedCommand(
       CellRequest.Builder cellRequest,
@@ -65,7 +67,11 @@ final class MethodRefusals {
             waitedNanos -> {
               node.recordRefusedMethod(cellRequest.build());
               Problem problem = problemSupplier.get();
-              if (problem.isRetryable() || !node.isFinalized()) {
+              if (problem.isRetryable()
+                  || (!node.isFinalized()
+                      && application
+                          .findMethod(cellRequest.getType(), cellRequest.getMethod())
+                          .isPresent())) {
                 return completedFuture(new Call.Result(0, problem::toResponse));
               }
               cellRequest

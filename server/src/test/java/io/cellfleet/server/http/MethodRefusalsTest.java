@@ -3,6 +3,8 @@ package io.cellfleet.server.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ClusterVersionStatus;
@@ -55,8 +57,29 @@ final class MethodRefusalsTest extends HttpServerFixture {
     assertProblem(fetchResponse(request, "{}", KEY), 503, "method_unavailable");
     node.mixedAppVersions = false;
     node.clusterVersion = ClusterVersionStatus.getDefaultInstance();
-    assertProblem(fetchResponse(request, "{}", KEY), 404, "unknown_method");
+    assertProblem(fetchResponse("POST /v1/cells/cart/c1/expire", "{}", KEY), 404, "unknown_method");
+    assertProblem(
+        fetchResponse("POST /v1/cells/cart/c1/get", "{}", KEY), 405, "method_not_allowed");
 
     assertThat(node.clientRequests).isEmpty();
+  }
+
+  @Test
+  void letsOwnerReplayCommandOfRemovedMethodBeforeFinalization() throws IOException {
+    node.clusterVersion = ClusterVersionStatus.getDefaultInstance();
+    node.clientHandler =
+        _ ->
+            completedFuture(
+                CellResponse.newBuilder()
+                    .setReply(
+                        CellReply.newBuilder()
+                            .setOwnerNodeId("node")
+                            .setBody(ByteString.copyFromUtf8("{}"))
+                            .setReplayed(true))
+                    .build());
+
+    Response response = fetchResponse("POST /v1/cells/cart/c1/removed", "{}", KEY);
+
+    assertThat(response.headers()).containsEntry("Idempotent-Replayed", "true");
   }
 }
