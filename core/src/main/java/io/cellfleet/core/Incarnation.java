@@ -105,7 +105,8 @@ final class Incarnation {
             recovery,
             identity.getBucketLocation());
     var placement =
-        new PlacementSubsystem(context, storage, cluster, log, ownership, recovery, handoff);
+        new PlacementSubsystem(
+            context, storage, cluster, log, ownership, recovery, handoff, cells.tasks);
     rollout =
         new RolloutSubsystem(
             context, initialLease, cluster, ownership, activity, log, shardState, recovery);

@@ -7,6 +7,7 @@ import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.TextTable;
 import io.cellfleet.cli.operator.AdminClient;
 import io.cellfleet.cli.operator.FleetOptions;
+import io.cellfleet.cli.operator.FleetReader;
 import io.cellfleet.cli.operator.Output;
 import java.net.http.HttpResponse;
 import java.util.List;
@@ -17,6 +18,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 @Command(
     name = "pending",
@@ -69,6 +71,9 @@ public final class PendingCommand {
         "The handler of a discarded call or task gets the code 'discarded'. A discarded handler never runs, and its client gets 410."
       })
   static final class DiscardCommand implements Runnable {
+    /** A node holds each request for over 6 s. */
+    private static final int MAX_REQUEST_COUNT = 5;
+
     @Spec private CommandSpec command;
 
     @Parameters(
@@ -98,14 +103,26 @@ public final class PendingCommand {
                   escaper.escape(parts.getFirst()),
                   escaper.escape(parts.getLast()),
                   sequence);
-      HttpResponse<String> response = options.createClient().sendRequest("DELETE", path);
-      JsonNode problem = AdminClient.parseBody(response);
-      if (problem.path("code").asString("").equals("not_pending")) {
-        throw new CommandException(problem.path("detail").asString());
-      }
       output.printResult(
-          AdminClient.parseResult(response, "discarded"),
-          "Discarded entry %d.".formatted(sequence));
+          sendDiscard(options.createClient(), path), "Discarded entry %d.".formatted(sequence));
+    }
+
+    /** Repeats the request while the receiver of a discarded message has not confirmed that. */
+    private static JsonNode sendDiscard(FleetReader reader, String path) {
+      for (int requestCount = 1; ; requestCount++) {
+        HttpResponse<String> response = reader.sendRequest("DELETE", path);
+        JsonNode problem = AdminClient.parseBody(response);
+        String code = problem.path("code").asString("");
+        if (code.equals("not_pending")) {
+          if (requestCount == 1) {
+            throw new CommandException(problem.path("detail").asString());
+          }
+          return JsonMapper.shared().createObjectNode().put("discarded", true);
+        }
+        if (!code.equals("discard_pending") || requestCount == MAX_REQUEST_COUNT) {
+          return AdminClient.parseResult(response, "discarded");
+        }
+      }
     }
   }
 }

@@ -50,6 +50,7 @@ public final class CellSubsystem {
 
   public final MessageGate messageGate;
   public final Router router;
+  public final TaskDispatcher tasks;
   public final FailingWorkCollector failingWork;
 
   public final SubscriptionGroups subscriptions;
@@ -139,8 +140,9 @@ public final class CellSubsystem {
     var continuations = new ContinuationRunner(scope, router, failures);
     var taskGate =
         new TaskGate(scope, storage.settings, bucketLocation, storage.lease::isFleetFinalized);
-    var tasks =
-        new TaskDispatcher(context, router, taskGate, failures, activity.monitor.getMethods());
+    tasks =
+        new TaskDispatcher(
+            context, membership, router, taskGate, failures, activity.monitor.getMethods());
     var wakeupRunner =
         new WakeupRunner(
             context,

@@ -162,7 +162,7 @@ public final class AdminApi implements HttpApi {
       return new Problem(
           HttpResponseStatus.BAD_REQUEST, "invalid_argument", String.valueOf(failure.getMessage()));
     }
-    return createEndpoint(node -> PendingWorkEndpoint.discardEntry(node, request));
+    return createEndpoint(node -> PendingWorkEndpoint.discardEntry(node, scheduler, request));
   }
 
   private Route routeRolloutGate(String query) {

@@ -51,8 +51,10 @@ final class FleetJson {
             .put("version", status.getFinalized() ? FormatVersion.FORMAT_2 : FormatVersion.FORMAT_1)
             .put("finalized", status.getFinalized())
             .put("remainingSeconds", status.getRemainingSeconds());
-    if (status.getAwaitsShardUpgrade()) { json.put("awaitsShardUpgrade", true); }
- status.getPreviousReleaseNodeIdsList().forEach(json.putArray("previousReleaseNodes")::add);
+    if (status.getAwaitsShardUpgrade()) {
+      json.put("awaitsShardUpgrade", true);
+    }
+    status.getPreviousReleaseNodeIdsList().forEach(json.putArray("previousReleaseNodes")::add);
     status.getPostponingNodeIdsList().forEach(json.putArray("postponingNodes")::add);
     return json;
   }

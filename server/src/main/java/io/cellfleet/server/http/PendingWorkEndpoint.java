@@ -13,12 +13,14 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.FailingWork;
 import io.cellfleet.core.proto.FailingWorkList;
 import io.cellfleet.core.spi.Scheduler;
+import io.cellfleet.core.storage.state.PendingWork;
 import io.cellfleet.executor.Names;
 import io.cellfleet.executor.codec.PercentEncoding;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +31,19 @@ import tools.jackson.databind.node.ObjectNode;
 /** The admin routes that list the failing messages, continuations and tasks, and discard one. */
 final class PendingWorkEndpoint {
   static final String PATH = "/v1/pending";
+
+  private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(100);
+
+  /**
+   * The intervals double up to this, so they sum to 6.3 s, which is within a request's deadline.
+   */
+  private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(3_200);
+
+  private static final Problem DISCARD_PENDING =
+      new Problem(
+          HttpResponseStatus.GATEWAY_TIMEOUT,
+          "discard_pending",
+          "The sender has stored the discard, but the receiver has not confirmed it, so a delivery in progress may still run; repeat the request until it gets 200 or 404");
 
   private PendingWorkEndpoint() {}
 
@@ -60,12 +75,36 @@ final class PendingWorkEndpoint {
     return SystemCommands.buildCommand(parts.getFirst(), id).setDiscardedSequence(sequence).build();
   }
 
-  static CompletableFuture<FullHttpResponse> discardEntry(Node node, CellRequest request) {
+  static CompletableFuture<FullHttpResponse> discardEntry(
+      Node node, Scheduler scheduler, CellRequest request) {
     if (!node.isFinalized()) {
       return completedFuture(Problem.fromCellError(CellErrors.FEATURE_UNAVAILABLE).toResponse());
     }
     return node.handleClientRequest(request)
-        .thenApply(response -> encodeDiscard(request, response));
+        .thenCompose(response ->
+            awaitsReceipt(response)
+                ? pollReceipt(node, scheduler, request, MIN_POLL_INTERVAL)
+                : completedFuture(encodeDiscard(request, response)));
+  }
+
+  /** Repeats the discard, which changes nothing, until the message is no longer pending. */
+  private static CompletableFuture<FullHttpResponse> pollReceipt(
+      Node node, Scheduler scheduler, CellRequest request, Duration interval) {
+    if (interval.compareTo(MAX_POLL_INTERVAL) > 0) {
+      return completedFuture(DISCARD_PENDING.toResponse());
+    }
+    var elapsed = new CompletableFuture<Void>();
+    scheduler.schedule(interval, () -> elapsed.complete(null));
+    return elapsed
+        .thenCompose(_ -> node.handleClientRequest(request))
+        .thenCompose(response ->
+            response.hasError() || awaitsReceipt(response)
+                ? pollReceipt(node, scheduler, request, interval.multipliedBy(2))
+                : completedFuture(encodeDiscarded()));
+  }
+
+  private static boolean awaitsReceipt(CellResponse response) {
+    return response.getReply().getBody().equals(PendingWork.AWAITS_RECEIPT);
   }
 
   private static FullHttpResponse encodeDiscard(CellRequest request, CellResponse response) {
@@ -80,6 +119,10 @@ final class PendingWorkEndpoint {
                   .formatted(request.getDiscardedSequence()))
           .toResponse();
     }
+    return encodeDiscarded();
+  }
+
+  private static FullHttpResponse encodeDiscarded() {
     return createJson(JsonMapper.shared().createObjectNode().put("discarded", true));
   }
 

@@ -66,4 +66,11 @@ public final class CellErrors {
         ? buildResponse(ErrorKind.UNAVAILABLE, "object_unreadable", corruption.getMessage())
         : buildResponse(ErrorKind.DATA_CORRUPT, "data_corrupt", corruption.getMessage());
   }
+
+  public static boolean isRetryable(CellError error) {
+    return switch (error.getKind()) {
+      case OVERLOADED, UNAVAILABLE, OUTCOME_UNKNOWN, UNRECOGNIZED -> true;
+      default -> false;
+    };
+  }
 }

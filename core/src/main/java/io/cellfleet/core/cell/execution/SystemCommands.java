@@ -22,7 +22,6 @@ import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.state.Alarms;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
-import io.cellfleet.core.storage.state.EquivalentVersions;
 import io.cellfleet.core.storage.state.Inbox;
 import io.cellfleet.core.storage.state.Outbox;
 import io.cellfleet.core.storage.state.PendingWork;
@@ -142,13 +141,13 @@ public final class SystemCommands {
       }
       case RELEASE_RECEIPT -> {
         Inbox.releaseReceipt(transaction, key);
-        return finishBookkeeping(transaction, state, ByteString.EMPTY);
+        return finishBookkeeping(transaction, ByteString.EMPTY);
       }
       case RECEIPT_RELEASE -> {
         for (String messageKey : request.getReceiptRelease().getMessageKeysList()) {
           Inbox.releaseReceipt(transaction, messageKey);
         }
-        return finishBookkeeping(transaction, state, ByteString.EMPTY);
+        return finishBookkeeping(transaction, ByteString.EMPTY);
       }
       case ACKNOWLEDGEMENT -> {
         var sender =
@@ -157,23 +156,22 @@ public final class SystemCommands {
                 request.getType(),
                 request.getId());
         Outbox.applyAcknowledgement(transaction, sender, request.getAcknowledgement());
-        return finishBookkeeping(transaction, state, ByteString.EMPTY);
+        return finishBookkeeping(transaction, ByteString.EMPTY);
       }
       case CONTINUATION -> {
         return OutcomeCommands.runContinuation(request, state, executor);
       }
       case TASK_STEP -> {
-        return finishBookkeeping(
-            transaction, state, Tasks.applyStep(transaction, state.data(), request));
+        return finishBookkeeping(transaction, Tasks.applyStep(transaction, state.data(), request));
       }
       case DISCARDED_SEQUENCE -> {
-        boolean pending =
-            PendingWork.discardWork(transaction, state.data(), request.getDiscardedSequence());
-        return finishBookkeeping(transaction, state, ByteString.copyFromUtf8(pending ? "{}" : ""));
+        return finishBookkeeping(
+            transaction,
+            PendingWork.discardWork(transaction, state.data(), request.getDiscardedSequence()));
       }
       case REPAIR_WORK -> {
         WorkRepair.repairWork(transaction, state.data());
-        return finishBookkeeping(transaction, state, ByteString.EMPTY);
+        return finishBookkeeping(transaction, ByteString.EMPTY);
       }
       case RESTORE_STEP, TRIGGER_NOT_SET ->
           throw new IllegalArgumentException("Unexpected trigger=" + request.getTriggerCase());
@@ -182,10 +180,8 @@ public final class SystemCommands {
   }
 
   private static CompletableFuture<ExecutionResult> finishBookkeeping(
-      Transaction transaction, CellState state, ByteString body) {
-    return completedFuture(
-        new ExecutionResult.Returned(
-            body, EquivalentVersions.extendRange(state, transaction.takeMutations())));
+      Transaction transaction, ByteString body) {
+    return completedFuture(new ExecutionResult.Returned(body, transaction.takeMutations()));
   }
 
   /** The alarm may have been rescheduled or replaced since {@code request} was made from it. */

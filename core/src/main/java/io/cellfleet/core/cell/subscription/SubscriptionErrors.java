@@ -62,13 +62,6 @@ public final class SubscriptionErrors {
         : error;
   }
 
-  static boolean isRetryable(CellError error) {
-    return switch (error.getKind()) {
-      case OVERLOADED, UNAVAILABLE, OUTCOME_UNKNOWN, UNRECOGNIZED -> true;
-      default -> false;
-    };
-  }
-
   private static CellError buildError(ErrorKind kind, String code, String detail) {
     return CellError.newBuilder().setKind(kind).setCode(code).setDetail(detail).build();
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.time.StoreClock;
+import io.cellfleet.core.cell.execution.CellErrors;
 import io.cellfleet.core.cell.routing.ClientRequest;
 import io.cellfleet.core.cell.routing.Router;
 import io.cellfleet.core.proto.CellError;
@@ -159,7 +160,7 @@ public final class SubscriptionGroups {
   }
 
   private void handleReadError(SubscriptionGroup group, CellError error) {
-    if (SubscriptionErrors.isRetryable(error)) {
+    if (CellErrors.isRetryable(error)) {
       group.failReaders(error);
       group.readError = error;
       group.nextReadNanos = scope.readNanos() + scope.addJitter(READ_RETRY_DELAY).toNanos();

@@ -9,10 +9,14 @@ import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.lifecycle.IncarnationContext;
 import io.cellfleet.core.base.lifecycle.Lifecycle;
+import io.cellfleet.core.base.time.StoreClock;
+import io.cellfleet.core.cell.execution.CellErrors;
 import io.cellfleet.core.cell.execution.SystemCommands;
 import io.cellfleet.core.cell.routing.Router;
+import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellResponse;
+import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.FailingWork;
 import io.cellfleet.core.proto.StoredTask;
 import io.cellfleet.core.proto.TaskResult;
@@ -24,9 +28,11 @@ import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.core.storage.state.Tasks;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +43,10 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: an attempt starts only after the commit of its claim, which follows that of the
  * command that scheduled the task. It is interrupted before the claim expires. Its result is routed
  * like any command, so an attempt outlasts a handoff of its cell.
+ *
+ * <p>A busy cell costs a task no attempt. The node that has claimed one reports it until the cell
+ * has stored that, also if it could not start it, and while that node is live, no other claim takes
+ * the attempt for lost.
  *
  * <p>Not thread-safe. The node's event loop owns each instance.
  */
@@ -50,8 +60,19 @@ public final class TaskDispatcher {
   private static final Duration LOG_INTERVAL = Duration.ofSeconds(10);
   private static final Duration MIN_REPORT_BACKOFF = Duration.ofMillis(250);
 
-  /** After these, the result is dropped, and the task runs again once its claim has expired. */
-  private static final int MAX_REPORT_COUNT = 8;
+  private static final Duration MAX_REPORT_BACKOFF = Duration.ofSeconds(4);
+
+  /**
+   * A claim that is applied after its own report gets no further one, so the wait for a live
+   * claimer has a limit.
+   */
+  private static final Duration MAX_CLAIMER_WAIT = Duration.ofMinutes(2);
+
+  private static final TaskResult NOT_STARTED =
+      TaskResult.newBuilder()
+          .setError("not_started: The claim of the attempt took too long")
+          .setUnreadableArgument(true)
+          .build();
 
   /** Bounds the work of one wakeup for a cell whose due tasks cannot start. */
   private static final int MAX_EXAMINED_TASKS = 2_048;
@@ -64,6 +85,8 @@ public final class TaskDispatcher {
   private final TaskScope scope;
   private final Lifecycle lifecycle;
   private final TaskExecutor executor;
+  private final StoreClock clock;
+  private final Membership membership;
   private final Router router;
   private final TaskGate gate;
   private final FailingWorkTable failures;
@@ -76,13 +99,14 @@ public final class TaskDispatcher {
   private final Map<WorkId, CompletableFuture<Boolean>> claims = new HashMap<>();
 
   /** The attempts from their claim until their result has been routed. */
-  private int attemptCount;
+  private final Set<WorkId> attempts = new HashSet<>();
 
   private long lastServingNanos;
   private long logNanos;
 
   public TaskDispatcher(
       IncarnationContext context,
+      Membership membership,
       Router router,
       TaskGate gate,
       FailingWorkTable failures,
@@ -91,6 +115,8 @@ public final class TaskDispatcher {
     this.lifecycle = context.lifecycle();
     this.executor = context.environment().executor().getTaskExecutor();
     this.counters = context.counters();
+    this.clock = context.clock();
+    this.membership = membership;
     this.router = router;
     this.gate = gate;
     this.failures = failures;
@@ -104,16 +130,20 @@ public final class TaskDispatcher {
   }
 
   public int getAttemptCount() {
-    return attemptCount;
+    return attempts.size();
   }
 
   private void checkLifecycle() {
     if (!lifecycle.isDraining()) {
       lastServingNanos = scope.readNanos();
 
-    } else if (lifecycle.isRetiring() && scope.hasElapsed(lastServingNanos, STOP_TIMEOUT)) {
+    } else if (isStopOverdue()) {
       executor.interruptAttempts();
     }
+  }
+
+  private boolean isStopOverdue() {
+    return lifecycle.isRetiring() && scope.hasElapsed(lastServingNanos, STOP_TIMEOUT);
   }
 
   /** Starts the tasks that {@code change} has scheduled. A wakeup retries any that cannot start. */
@@ -140,24 +170,40 @@ public final class TaskDispatcher {
     if (earlierClaim != null) {
       return earlierClaim;
     }
+    if (awaitsReport(workId, task)) {
+      return completedFuture(false);
+    }
     TaskExecutor.Permit permit = tryAcquirePermit(workId, task).orElse(null);
     if (permit == null) {
       return completedFuture(false);
     }
     var claim = new CompletableFuture<Boolean>();
     claims.put(workId, claim);
-    attemptCount++;
-    TaskStep step = SystemCommands.buildClaim(task, scope.getRandom().nextLong(1, Long.MAX_VALUE));
+    attempts.add(workId);
+    TaskStep step =
+        SystemCommands.buildClaim(task, scope.getRandom().nextLong(1, Long.MAX_VALUE)).toBuilder()
+            .setClaimer(membership.getOwnIncarnation())
+            .build();
     long claimNanos = scope.readNanos();
     scope.spawn(
         routeStep(cell, step)
             .thenCompose(response -> {
               claims.remove(workId);
               claim.complete(response.hasReply());
-              return runAttempt(workId, step, response.getReply().getBody(), permit, claimNanos);
+              return runAttempt(workId, step, response, permit, claimNanos);
             })
-            .thenRun(() -> attemptCount--));
+            .thenRun(() -> attempts.remove(workId)));
     return claim;
+  }
+
+  /**
+   * Returns whether this node or a live peer has yet to report the latest attempt of {@code task}.
+   */
+  private boolean awaitsReport(WorkId workId, StoredTask task) {
+    return attempts.contains(workId)
+        || (task.getClaimId() != 0
+            && membership.findMember(task.getClaimer()) != null
+            && clock.getEarliestSeconds() < task.getDateSeconds() + MAX_CLAIMER_WAIT.toSeconds());
   }
 
   private Optional<TaskExecutor.Permit> tryAcquirePermit(WorkId workId, StoredTask task) {
@@ -178,32 +224,27 @@ public final class TaskDispatcher {
     return executor.tryAcquirePermit(type, task.getMethod());
   }
 
-  /**
-   * {@code grant} is the body of the reply to {@code claim}, which was sent at {@code claimNanos}.
-   */
+  /** {@code response} answers {@code claim}, which was sent at {@code claimNanos}. */
   private CompletableFuture<Void> runAttempt(
       WorkId workId,
       TaskStep claim,
-      ByteString grant,
+      CellResponse response,
       TaskExecutor.Permit permit,
       long claimNanos) {
-    if (grant.isEmpty()) {
-      permit.release();
-      return completedFuture(null);
-    }
+    ByteString grant = response.getReply().getBody();
     StoredTask task = Tasks.parseTask(grant);
-    // A slow claim shortens the attempt, so that it still ends a second before the claim expires.
-    Duration fullTimeout = Duration.ofSeconds(task.getTimeoutSeconds());
-    Duration timeout =
-        Comparators.min(
-            fullTimeout,
-            fullTimeout
-                .plusSeconds(Tasks.EXPIRY_MARGIN_SECONDS - 1)
-                .minusNanos(scope.readNanos() - claimNanos));
-    if (!timeout.isPositive()) {
+    if (grant.isEmpty() || !endsBeforeExpiry(task, claimNanos)) {
       permit.release();
-      return completedFuture(null);
+      boolean mayHoldClaim =
+          !grant.isEmpty()
+              || (response.hasError()
+                  && response.getError().getKind() == ErrorKind.OUTCOME_UNKNOWN);
+      return mayHoldClaim
+          ? reportResult(
+              workId.cell(), claim.toBuilder().setResult(NOT_STARTED).build(), MIN_REPORT_BACKOFF)
+          : completedFuture(null);
     }
+    Duration timeout = clock.scaleToMonotonicClock(Duration.ofSeconds(task.getTimeoutSeconds()));
     counters.increment(Counters.Event.TASK_ATTEMPTS);
     long startNanos = scope.readNanos();
     return scope
@@ -217,19 +258,45 @@ public final class TaskDispatcher {
           } else {
             failures.removeEntry(workId);
           }
-          return reportResult(workId.cell(), claim.toBuilder().setResult(result).build(), 1);
+          return reportResult(
+              workId.cell(), claim.toBuilder().setResult(result).build(), MIN_REPORT_BACKOFF);
         });
   }
 
-  private CompletableFuture<Void> reportResult(CellId cell, TaskStep report, int reportCount) {
+  /**
+   * Returns whether an attempt that starts now ends a second before its claim expires. The expiry
+   * counts from the claim's execution. The time since {@code claimNanos} also includes its wait in
+   * the cell's queue, and the store's date does not.
+   */
+  private boolean endsBeforeExpiry(StoredTask task, long claimNanos) {
+    return !scope.hasElapsed(
+            claimNanos,
+            clock.scaleToMonotonicClock(Duration.ofSeconds(Tasks.EXPIRY_MARGIN_SECONDS - 1)))
+        || clock.getLatestSeconds() + 1 + task.getTimeoutSeconds() < task.getDateSeconds();
+  }
+
+  private CompletableFuture<Void> reportResult(CellId cell, TaskStep report, Duration backoff) {
     return routeStep(cell, report)
-        .thenCompose(response ->
-            response.hasReply() || reportCount == MAX_REPORT_COUNT || lifecycle.isRetiring()
-                ? completedFuture(null)
-                : scope
-                    .sleep(
-                        scope.addJitter(MIN_REPORT_BACKOFF.multipliedBy(1L << (reportCount - 1))))
-                    .thenCompose(_ -> reportResult(cell, report, reportCount + 1)));
+        .thenCompose(response -> {
+          if (response.hasReply()
+              || !CellErrors.isRetryable(response.getError())
+              || abandonsReports()) {
+            return completedFuture(null);
+          }
+          Duration nextBackoff = Comparators.min(backoff.multipliedBy(2), MAX_REPORT_BACKOFF);
+          return scope
+              .sleep(scope.addJitter(backoff))
+              .thenCompose(_ ->
+                  abandonsReports()
+                      ? completedFuture(null)
+                      : reportResult(cell, report, nextBackoff));
+        });
+  }
+
+  /** Once the last node of a fleet has released its shards, it cannot store a result. */
+  private boolean abandonsReports() {
+    return isStopOverdue()
+        || (lifecycle.isRetiring() && lifecycle.isDrained() && membership.getMembers().isEmpty());
   }
 
   private CompletableFuture<CellResponse> routeStep(CellId cell, TaskStep step) {

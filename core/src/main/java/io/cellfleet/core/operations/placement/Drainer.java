@@ -49,6 +49,10 @@ public final class Drainer {
   private final OwnedShards shards;
   private final ShardMover mover;
   private final BooleanSupplier enabled;
+
+  /** Whether a task has yet to store its result, which needs an owner of its cell. */
+  private final BooleanSupplier awaitsTaskResults;
+
   private long startNanos;
   private long progressNanos;
   private int releaseCount;
@@ -63,7 +67,8 @@ public final class Drainer {
       Membership membership,
       OwnedShards shards,
       ShardMover mover,
-      BooleanSupplier enabled) {
+      BooleanSupplier enabled,
+      BooleanSupplier awaitsTaskResults) {
     this.scope = scope;
     this.bucket = bucket;
     this.routes = routes;
@@ -71,6 +76,7 @@ public final class Drainer {
     this.shards = shards;
     this.mover = mover;
     this.enabled = enabled;
+    this.awaitsTaskResults = awaitsTaskResults;
     this.startNanos = scope.readNanos();
     shards.addListener(_ -> progressNanos = scope.readNanos());
   }
@@ -94,7 +100,8 @@ public final class Drainer {
     boolean releasing =
         drained
             || scope.hasElapsed(startNanos, HANDOFF_DEADLINE)
-            || membership.listMembers(Member::isAcceptingShards).isEmpty();
+            || (membership.listMembers(Member::isAcceptingShards).isEmpty()
+                && !awaitsTaskResults.getAsBoolean());
     for (Shard shard : shards.listShards()) {
       if (!shard.isBusy()
           && shards.contains(shard)

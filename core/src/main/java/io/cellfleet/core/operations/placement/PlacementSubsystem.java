@@ -4,6 +4,7 @@ import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.config.NodeConfig;
 import io.cellfleet.core.base.lifecycle.IncarnationContext;
 import io.cellfleet.core.base.lifecycle.Lifecycle;
+import io.cellfleet.core.cell.wakeup.TaskDispatcher;
 import io.cellfleet.core.cluster.ClusterSubsystem;
 import io.cellfleet.core.cluster.membership.Membership;
 import io.cellfleet.core.log.LogSubsystem;
@@ -25,7 +26,8 @@ public final class PlacementSubsystem {
       LogSubsystem log,
       OwnershipSubsystem ownership,
       RecoverySubsystem recovery,
-      HandoffSubsystem handoff) {
+      HandoffSubsystem handoff,
+      TaskDispatcher tasks) {
     TaskScope scope = context.scope();
     NodeConfig config = context.config();
     Lifecycle lifecycle = context.lifecycle();
@@ -51,7 +53,8 @@ public final class PlacementSubsystem {
             membership,
             shards,
             mover,
-            lifecycle::isReleasingShards);
+            lifecycle::isReleasingShards,
+            () -> lifecycle.isDraining() && tasks.getAttemptCount() > 0);
     var balancer =
         new Balancer(
             scope,

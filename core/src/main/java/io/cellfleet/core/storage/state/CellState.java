@@ -71,7 +71,10 @@ public record CellState(long version, Table data, Table replies, long wakeupDate
   public CellChange createChange(
       CellId cellId, CellRequest command, ExecutionResult result, long dateSeconds, long floor) {
     long newVersion = result.mutations().isEmpty() ? version : version + 1;
-    ByteString mutations = UnsafeByteOperations.unsafeWrap(SortedRun.encode(result.mutations()));
+    ByteString mutations =
+        UnsafeByteOperations.unsafeWrap(
+            SortedRun.encode(EquivalentVersions.extendRange(this, command, result.mutations())));
+    // The range then ends below the version, so it does not admit the tags of a lost cell.
     if (needsFloor(floor) && !result.mutations().isEmpty()) {
       newVersion += floor;
       mutations =

@@ -1,14 +1,16 @@
 package io.cellfleet.core.storage.state;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.CellRequest;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
- * The range of a cell's latest versions that differ only in the bookkeeping of messages. A
- * precondition may name any of them, because the version with which a command sends a message is
- * outdated as soon as that message is acknowledged.
+ * The range of a cell's latest versions that differ only in the bookkeeping of messages, tasks and
+ * restores. A precondition may name any of them, because the version with which a command sends a
+ * message is outdated as soon as that message is acknowledged.
  *
  * <p>Invariant: only bookkeeping writes the range, and it counts only while it ends at the cell's
  * version. So any other write, even by a release that does not know the key, invalidates it.
@@ -24,10 +26,13 @@ public final class EquivalentVersions {
         : state.version();
   }
 
-  /** Returns the bookkeeping {@code mutations} of {@code state}, and the range after them. */
-  public static Map<ByteString, Optional<ByteString>> extendRange(
-      CellState state, Map<ByteString, Optional<ByteString>> mutations) {
-    if (mutations.isEmpty()) {
+  /**
+   * Returns the {@code mutations} that {@code command} makes to {@code state}, with the range after
+   * them if they are bookkeeping.
+   */
+  static Map<ByteString, Optional<ByteString>> extendRange(
+      CellState state, CellRequest command, Map<ByteString, Optional<ByteString>> mutations) {
+    if (!isBookkeeping(command, mutations.keySet())) {
       return mutations;
     }
     var extended = new LinkedHashMap<>(mutations);
@@ -37,5 +42,19 @@ public final class EquivalentVersions {
             SystemKeys.encodeLong(findLowestVersion(state))
                 .concat(SystemKeys.encodeLong(state.version() + 1))));
     return extended;
+  }
+
+  /**
+   * The runtime has issued {@code command}, and it changes no state or alarm and starts no work.
+   */
+  private static boolean isBookkeeping(CellRequest command, Set<ByteString> keys) {
+    return command.getTriggerCase() != CellRequest.TriggerCase.TRIGGER_NOT_SET
+        && !keys.isEmpty()
+        && !keys.contains(SystemKeys.OUTBOX_SEQUENCE)
+        && keys.stream()
+            .allMatch(key ->
+                ByteString.unsignedLexicographicalComparator()
+                        .compare(key, SystemKeys.RANGE_TOMBSTONE)
+                    < 0);
   }
 }

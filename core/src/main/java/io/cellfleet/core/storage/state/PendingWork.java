@@ -1,6 +1,8 @@
 package io.cellfleet.core.storage.state;
 
+import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.CellChange;
+import io.cellfleet.core.proto.Continuation;
 import io.cellfleet.core.proto.ContinuationWithOutcomes;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.proto.OutcomeTarget;
@@ -9,10 +11,20 @@ import io.cellfleet.core.proto.StoredTask;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** Treats a cell's messages, continuations and tasks together. They share one sequence. */
 public final class PendingWork {
+  /**
+   * The reply to the discard of a message until its receiver has a receipt for it. A delivery from
+   * before the discard can still run its method.
+   */
+  public static final ByteString AWAITS_RECEIPT =
+      ByteString.copyFromUtf8("{\"awaitsReceipt\":true}");
+
+  private static final ByteString DISCARDED = ByteString.copyFromUtf8("{}");
+
   private PendingWork() {}
 
   /** Returns the size that counts towards the limit of the outbox. */
@@ -48,30 +60,32 @@ public final class PendingWork {
         : Alarms.getEarliestDateSeconds(data);
   }
 
-  /** Returns whether {@code data} still has to deliver, run or complete {@code sequence}. */
-  public static boolean isPending(Table data, long sequence) {
-    return Tasks.findTask(data, sequence).isPresent()
-        || Continuations.findContinuation(data, sequence).isPresent()
-        || Outbox.findUndelivered(data, sequence).isPresent();
-  }
-
-  /** Discards the work with {@code sequence}, and returns whether it was pending. */
-  public static boolean discardWork(Transaction transaction, Table data, long sequence) {
-    Tasks.findTask(data, sequence)
-        .ifPresent(task ->
-            Tasks.finishTask(
-                transaction,
-                task,
-                Continuations.createFailure("discarded", "An operator has discarded the task")));
-    Continuations.findContinuation(data, sequence)
-        .ifPresent(continuation ->
-            Continuations.discardContinuation(
-                transaction, Continuations.readOutcomes(data, continuation)));
-    Outbox.findUndelivered(data, sequence)
+  /**
+   * Discards the work with {@code sequence}. Returns the reply's body, which is empty if no such
+   * work is pending.
+   */
+  public static ByteString discardWork(Transaction transaction, Table data, long sequence) {
+    Optional<StoredTask> task = Tasks.findTask(data, sequence);
+    if (task.isPresent()) {
+      Tasks.finishTask(
+          transaction,
+          task.get(),
+          Continuations.createFailure("discarded", "An operator has discarded the task"));
+      return DISCARDED;
+    }
+    Optional<Continuation> continuation = Continuations.findContinuation(data, sequence);
+    if (continuation.isPresent()) {
+      Continuations.discardContinuation(
+          transaction, Continuations.readOutcomes(data, continuation.get()));
+      return DISCARDED;
+    }
+    Optional<OutboxEntry> message = Outbox.findUndelivered(data, sequence);
+    message
+        .filter(entry -> !entry.getDiscarded())
         .ifPresent(entry ->
             Outbox.writeEntry(
                 transaction, entry.toBuilder().clearArgument().setDiscarded(true).build()));
-    return isPending(data, sequence);
+    return message.isPresent() ? AWAITS_RECEIPT : ByteString.EMPTY;
   }
 
   /**

@@ -142,6 +142,7 @@ public final class Tasks {
         task.toBuilder()
             .setAttemptNumber(step.getClaimedAttemptNumber())
             .setClaimId(step.getClaimId())
+            .setClaimer(step.getClaimer())
             .setDateSeconds(
                 estimateDateSeconds(request) + task.getTimeoutSeconds() + EXPIRY_MARGIN_SECONDS)
             .build();
@@ -162,7 +163,11 @@ public final class Tasks {
     replaceTask(
         transaction,
         task,
-        task.toBuilder().clearClaimId().setDateSeconds(dateSeconds + backoffSeconds).build());
+        task.toBuilder()
+            .clearClaimId()
+            .clearClaimer()
+            .setDateSeconds(dateSeconds + backoffSeconds)
+            .build());
   }
 
   private static void finishExhausted(Transaction transaction, StoredTask task, String error) {

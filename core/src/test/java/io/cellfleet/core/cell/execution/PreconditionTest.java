@@ -12,6 +12,8 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.proto.Precondition;
+import io.cellfleet.core.proto.RestorePhase;
+import io.cellfleet.core.proto.RestoreStep;
 import io.cellfleet.core.proto.VersionSet;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
@@ -24,6 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PreconditionTest {
   private static final VersionSet ANY = VersionSet.newBuilder().setAny(true).build();
@@ -149,6 +153,30 @@ class PreconditionTest {
     assertAccepted(buildIfMatch("write", 1).setId("receiver"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"reject", "read"})
+  void keepsTagOfReceiverWhoseHandlerWritesNothing(String handler) {
+    node.sendRequest(
+        buildCommand("cell").setMethod("forward").setArgument(ByteString.copyFromUtf8(handler)));
+    fleet.runSeconds(10);
+    assertThat(node.sendRequest(buildQuery("receiver")).getReply().getVersion()).isEqualTo(2);
+
+    assertAccepted(buildIfMatch("write", 0).setId("receiver"));
+  }
+
+  @Test
+  void keepsTagAfterLockAndUnlockOfRestore() {
+    long version = sendCommand("write");
+    for (RestorePhase phase : List.of(RestorePhase.RESTORE_LOCKED, RestorePhase.RESTORE_UNLOCKED)) {
+      assertAccepted(
+          buildCommand("cell")
+              .setRestoreStep(RestoreStep.newBuilder().setNumber(1).setPhase(phase)));
+    }
+    assertThat(node.sendRequest(buildQuery("cell")).getReply().getVersion()).isGreaterThan(version);
+
+    assertAccepted(buildIfMatch("write", version));
+  }
+
   private long sendCommand(String method) {
     return node.sendRequest(buildCommand("cell").setMethod(method)).getReply().getVersion();
   }
@@ -180,6 +208,16 @@ class PreconditionTest {
           Outbox.addMessage(
               transaction,
               OutboxEntry.newBuilder().setType("type").setId("receiver").setMethod("write"));
+      case "forward" ->
+          Outbox.addMessage(
+              transaction,
+              OutboxEntry.newBuilder()
+                  .setType("type")
+                  .setId("receiver")
+                  .setMethodBytes(request.getArgument()));
+      case "reject" -> {
+        return new ExecutionResult.Rejected(ByteString.EMPTY);
+      }
       default -> {}
     }
     return new ExecutionResult.Returned(ByteString.EMPTY, transaction.takeMutations());
