@@ -90,7 +90,7 @@ public final class ApplicationExecutor implements CellExecutor, AutoCloseable {
     workers =
         new WorkerPool(
             eventLoop,
-            () -> new Bulkhead(budget.getLimitBytes() / 2, limits.queueTimeout().dividedBy(4)),
+            () -> new Bulkhead(Bulkhead.Limits.create(budget, limits)),
             (invocation, result) -> submitTask(() -> finishInvocation(invocation, result)));
   }
 

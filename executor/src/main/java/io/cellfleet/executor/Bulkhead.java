@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * slow call lets a further cell start, but only while the values of all running calls would fit
  * half of the budget. Cancelled calls do not count, so neither slow cells nor stuck workers exclude
  * the other cells.
+ *
+ * <p>Nothing predicts a method's first large value. Its concurrent calls therefore start only while
+ * the heap's reserve is free, and so few at a time that their values fit that reserve.
  */
 final class Bulkhead {
   static final int MAX_WORKERS_PER_TYPE = WorkerPool.MAX_WORKER_COUNT / 2;
@@ -41,8 +44,29 @@ final class Bulkhead {
   /** The largest value that a method has built recently, and when. */
   private record LargeValue(long bytes, long nanos) {}
 
-  private final long maxValueBytes;
-  private final Duration slowCallDuration;
+  /**
+   * The bounds on calls that may build large values.
+   *
+   * @param maxValueBytes bounds the large values that more than two cells may build at once
+   * @param slowCallDuration the running time after which a call is slow
+   * @param maxNewCallCount bounds the calls of a method that have run for less than {@code
+   *     newCallDuration}, and whose values the heap's usage may not show yet
+   */
+  record Limits(
+      long maxValueBytes,
+      Duration slowCallDuration,
+      int maxNewCallCount,
+      Duration newCallDuration) {
+    static Limits create(ResultBudget budget, ExecutionLimits limits) {
+      return new Limits(
+          budget.getLimitBytes() / 2,
+          limits.queueTimeout().dividedBy(4),
+          ProcessMemory.MAX_NEW_CALL_COUNT,
+          Watchdog.TICK_INTERVAL.dividedBy(2));
+    }
+  }
+
+  private final Limits limits;
   private final Multiset<String> runningMethods = HashMultiset.create();
   private final Map<Invocation, Long> startNanosByInvocation = new HashMap<>();
   private final Map<String, LargeValue> largeValuesByMethod = new HashMap<>();
@@ -50,15 +74,8 @@ final class Bulkhead {
   /** Has no empty queue. */
   private final Map<String, FairQueue<Invocation>> waitingByMethod = new LinkedHashMap<>();
 
-  /**
-   * Creates a bulkhead without calls.
-   *
-   * @param maxValueBytes bounds the large values that more than two cells may build at once
-   * @param slowCallDuration the running time after which a call is slow
-   */
-  Bulkhead(long maxValueBytes, Duration slowCallDuration) {
-    this.maxValueBytes = maxValueBytes;
-    this.slowCallDuration = slowCallDuration;
+  Bulkhead(Limits limits) {
+    this.limits = limits;
   }
 
   /** Counts {@code invocation} as running, or queues it and returns false. */
@@ -99,7 +116,7 @@ final class Bulkhead {
     removeExpiredValues();
     largeValuesByMethod.merge(
         running.getMethod().name(),
-        new LargeValue(Math.min(valueBytes, maxValueBytes), System.nanoTime()),
+        new LargeValue(Math.min(valueBytes, limits.maxValueBytes()), System.nanoTime()),
         (older, newer) ->
             newer.bytes() < older.bytes()
                     && newer.nanos() - older.nanos() < LARGE_VALUE_RETENTION.toNanos() / 2
@@ -136,7 +153,20 @@ final class Bulkhead {
   private boolean hasCapacity(String method) {
     return runningMethods.size() < MAX_WORKERS_PER_TYPE
         && runningMethods.count(method) < MAX_WORKERS_PER_METHOD
+        && !exceedsNewCallLimit(method)
         && !(largeValuesByMethod.containsKey(method) && exceedsLargeValueLimit(method));
+  }
+
+  private boolean exceedsNewCallLimit(String method) {
+    if (runningMethods.count(method) < limits.maxNewCallCount()) {
+      return false;
+    }
+    long newStartNanos = System.nanoTime() - limits.newCallDuration().toNanos();
+    return startNanosByInvocation.entrySet().stream()
+            .filter(entry -> entry.getValue() - newStartNanos > 0)
+            .filter(entry -> entry.getKey().getMethod().name().equals(method))
+            .count()
+        >= limits.maxNewCallCount();
   }
 
   private boolean exceedsLargeValueLimit(String method) {
@@ -145,7 +175,7 @@ final class Bulkhead {
     if (value == null || !runningMethods.contains(method)) {
       return false;
     }
-    long slowStartNanos = System.nanoTime() - slowCallDuration.toNanos();
+    long slowStartNanos = System.nanoTime() - limits.slowCallDuration().toNanos();
     Set<Invocation.CellKey> cells = new HashSet<>();
     Set<Invocation.CellKey> promptCells = new HashSet<>();
     long totalBytes = value.bytes();
@@ -160,7 +190,8 @@ final class Bulkhead {
         }
       }
     }
-    return (totalBytes <= maxValueBytes ? promptCells : cells).size() >= MAX_LARGE_VALUE_CELLS;
+    return (totalBytes <= limits.maxValueBytes() ? promptCells : cells).size()
+        >= MAX_LARGE_VALUE_CELLS;
   }
 
   private void removeExpiredValues() {

@@ -16,6 +16,9 @@ public final class ProcessMemory {
   /** Above this heap usage, {@link HeapGuard} stops calls. */
   static final long MAX_USED_HEAP_BYTES = HEAP_BYTES - RESERVE_BYTES;
 
+  /** The reserve holds a value of 6 MiB for each of this many calls that start together. */
+  static final int MAX_NEW_CALL_COUNT = (int) Math.max(4, RESERVE_BYTES / (6 << 20));
+
   /** A call that retains this much of a full heap is defective. */
   static final long ATTRIBUTION_THRESHOLD_BYTES = HEAP_BYTES / 8;
 

@@ -4,7 +4,7 @@ import io.cellfleet.core.base.tenant.FairQueue;
 import io.cellfleet.core.spi.ExecutionResult;
 import java.util.ArrayDeque;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -205,9 +206,11 @@ final class WorkerPool {
       threads.setCorePoolSize(size);
       threads.setMaximumPoolSize(size);
     }
-    // A call that has become slow frees a slot without finishing.
+    // A call that is no longer new, or has become slow, frees a slot without finishing.
     for (Bulkhead bulkhead : bulkheadsByType.values()) {
-      Optional.ofNullable(bulkhead.pollStartable()).ifPresent(startedQueue::add);
+      Stream.generate(bulkhead::pollStartable)
+          .takeWhile(Objects::nonNull)
+          .forEach(startedQueue::add);
     }
     int waitingCount = startedQueue.size();
     synchronized (runQueue) {

@@ -113,7 +113,9 @@ class IsolationTest {
     var workers =
         new WorkerPool(
             eventLoopTasks::add,
-            () -> new Bulkhead(/* maxValueBytes= */ 0, Duration.ZERO),
+            () ->
+                new Bulkhead(
+                    Bulkhead.Limits.create(new ResultBudget(1 << 20), ExecutionLimits.DEFAULT)),
             (_, result) -> results.add(result));
     var runner = new TransactionRunner(application, (_, _) -> {});
     CellRequest query =

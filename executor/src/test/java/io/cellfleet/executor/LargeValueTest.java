@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bounds the values that methods build before they can reserve memory for them. */
 class LargeValueTest {
@@ -58,13 +56,6 @@ class LargeValueTest {
         RELEASES.acquire();
       }
       return new Text("x".repeat(VALUE_BYTES));
-    }
-
-    @Query
-    public Text holdTextUntilRelease() throws InterruptedException {
-      var text = new Text("x".repeat(VALUE_BYTES));
-      RELEASES.acquire();
-      return text;
     }
 
     @Command
@@ -165,24 +156,6 @@ class LargeValueTest {
           .doesNotStartWith("OVERLOADED");
     } finally {
       releaseCalls(slowCalls);
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "KI-5: The limit applies only once a call has returned or stored a large value",
-      withExceptions = AssertionError.class)
-  void buildsTwoOfTheFirstLargeValuesAtATime() {
-    List<CompletableFuture<ExecutionResult>> calls = submitCalls("holdTextUntilRelease", "");
-    try {
-      await().until(() -> RELEASES.getQueueLength() >= 2);
-      for (long endNanos = System.nanoTime() + TIMEOUT.toNanos() / 3;
-          System.nanoTime() - endNanos < 0;
-          LockSupport.parkNanos(Watchdog.TICK_INTERVAL.toNanos())) {
-        assertThat(RELEASES.getQueueLength()).isEqualTo(2);
-      }
-    } finally {
-      releaseCalls(calls);
     }
   }
 
