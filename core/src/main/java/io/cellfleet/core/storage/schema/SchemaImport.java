@@ -4,9 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.RecordedMember;
 import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.proto.SchemaMember;
 import io.cellfleet.core.storage.bucket.CasResult;
 import io.cellfleet.core.storage.bucket.Versioned;
 import java.util.LinkedHashMap;
@@ -20,7 +22,8 @@ import java.util.function.Predicate;
 /**
  * Prepares a fleet for the cells of a backup. It checks the node's schema against the backup's, as
  * if the node started on the backup, and records the backup's members and classes in the fleet's
- * bucket, so that later versions are checked against them too.
+ * bucket, so that later versions are checked against them too. So are the fleet's earlier versions,
+ * unless they have run on the backup's fleet.
  */
 public record SchemaImport(SchemaStore store, BooleanSupplier hasMixedAppVersions) {
   /** Omits the members and classes of the cell types that {@code typeFilter} does not accept. */
@@ -79,14 +82,23 @@ public record SchemaImport(SchemaStore store, BooleanSupplier hasMixedAppVersion
     // Clear unchecked: --record-schema skips the check against this fleet's data only, not against
     // the backup's.
     RecordedSchema checked =
-        SchemaHistory.addVersion(backup, declared.toBuilder().clearUnchecked().build());
+        SchemaHistory.addVersion(
+            hasRemovedMember(backup, declared)
+                ? retainFingerprints(backup, RecordedSchema.getDefaultInstance())
+                : backup,
+            declared.toBuilder().clearUnchecked().build());
+    Set<String> declaredPaths = listPaths(declared);
     Map<String, RecordedMember> members = new LinkedHashMap<>();
     recorded.getMembersList().forEach(entry -> members.put(entry.getMember().getPath(), entry));
     for (RecordedMember entry : checked.getMembersList()) {
-      members.merge(entry.getMember().getPath(), entry, SchemaImport::addTypes);
+      members.merge(
+          entry.getMember().getPath(),
+          entry,
+          (own, imported) -> addTypes(own, imported, declaredPaths));
     }
     return SchemaHistory.addNonOptionalPaths(
-            MethodHistory.addBackup(addClasses(recorded, checked), checked),
+            MethodHistory.addBackup(
+                addClasses(retainFingerprints(recorded, checked), checked), checked),
             checked.getNonOptionalPathsList())
         .toBuilder()
         .clearMembers()
@@ -95,15 +107,57 @@ public record SchemaImport(SchemaStore store, BooleanSupplier hasMixedAppVersion
   }
 
   /**
+   * Returns whether the backup's fleet has abandoned a member of {@code declared}, and so may have
+   * moved its data. That the version has once run there then shows nothing.
+   */
+  private static boolean hasRemovedMember(RecordedSchema backup, ApplicationSchema declared) {
+    Set<String> declaredPaths = listPaths(declared);
+    return backup.getMembersList().stream()
+        .anyMatch(
+            entry -> entry.getRemoved() && declaredPaths.contains(entry.getMember().getPath()));
+  }
+
+  private static Set<String> listPaths(ApplicationSchema schema) {
+    return Set.copyOf(Lists.transform(schema.getMembersList(), SchemaMember::getPath));
+  }
+
+  /** Returns {@code recorded}, in which only the versions of {@code other} count as accepted. */
+  private static RecordedSchema retainFingerprints(RecordedSchema recorded, RecordedSchema other) {
+    Set<Long> retained = ImmutableSet.copyOf(listFingerprints(other));
+    Iterable<Long> revoked =
+        Iterables.filter(
+            Iterables.concat(listFingerprints(recorded), recorded.getRevokedFingerprintsList()),
+            fingerprint -> !retained.contains(fingerprint));
+    return recorded.toBuilder()
+        .clearFingerprints()
+        .addAllFingerprints(Iterables.filter(recorded.getFingerprintsList(), retained::contains))
+        .clearClassFingerprints()
+        .addAllClassFingerprints(
+            Iterables.filter(recorded.getClassFingerprintsList(), retained::contains))
+        .clearMethodFingerprints()
+        .addAllMethodFingerprints(
+            Iterables.filter(recorded.getMethodFingerprintsList(), retained::contains))
+        .clearRevokedFingerprints()
+        .addAllRevokedFingerprints(
+            Iterables.limit(ImmutableSet.copyOf(revoked), SchemaHistory.MAX_FINGERPRINT_COUNT))
+        .build();
+  }
+
+  private static Iterable<Long> listFingerprints(RecordedSchema recorded) {
+    return Iterables.concat(
+        recorded.getFingerprintsList(),
+        recorded.getClassFingerprintsList(),
+        recorded.getMethodFingerprintsList());
+  }
+
+  /**
    * Returns whether every version that wrote {@code backup} has run on this fleet, so that each
    * later one was checked against it.
    */
   private static boolean hasRunHere(RecordedSchema recorded, RecordedSchema backup) {
-    return Set.copyOf(recorded.getFingerprintsList()).containsAll(backup.getFingerprintsList())
-        && Set.copyOf(recorded.getClassFingerprintsList())
-            .containsAll(backup.getClassFingerprintsList())
-        && Set.copyOf(recorded.getMethodFingerprintsList())
-            .containsAll(backup.getMethodFingerprintsList())
+    return ImmutableSet.copyOf(
+                Iterables.concat(listFingerprints(recorded), recorded.getRevokedFingerprintsList()))
+            .containsAll(ImmutableSet.copyOf(listFingerprints(backup)))
         && Set.copyOf(recorded.getClassesList())
             .containsAll(
                 backup.getClassesList().stream().filter(ClassHistory::isUnscanned).toList());
@@ -116,14 +170,20 @@ public record SchemaImport(SchemaStore store, BooleanSupplier hasMixedAppVersion
             Iterables.concat(recorded.getClassesList(), imported.getClassesList())));
   }
 
-  private static RecordedMember addTypes(RecordedMember recorded, RecordedMember imported) {
+  private static RecordedMember addTypes(
+      RecordedMember recorded, RecordedMember imported, Set<String> declaredPaths) {
+    List<String> ownTypes = recorded.getMember().getTypesList();
+    List<String> importedTypes = imported.getMember().getTypesList();
+    List<String> types = SchemaTypes.mergeTypes(importedTypes, ownTypes);
     RecordedMember.Builder merged = recorded.toBuilder();
-    merged
-        .getMemberBuilder()
-        .clearTypes()
-        .addAllTypes(
-            SchemaTypes.mergeTypes(
-                imported.getMember().getTypesList(), recorded.getMember().getTypesList()));
+    if (!declaredPaths.contains(recorded.getMember().getPath())
+        && !SchemaTypes.isCompatible(ownTypes, importedTypes)
+        && !SchemaTypes.isCompatible(importedTypes, ownTypes)) {
+      // The cells now have both types. A list of them would let a version declare either one.
+      types = List.of(SchemaTypes.formatConflict(types));
+      merged.setRemoved(true);
+    }
+    merged.getMemberBuilder().clearTypes().addAllTypes(types);
     return merged.build();
   }
 }

@@ -1,5 +1,8 @@
 package io.cellfleet.core.storage.schema;
 
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Splitter;
 import io.cellfleet.core.proto.SchemaMember;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -47,6 +50,15 @@ public final class SchemaTypes {
     return types.stream()
         .filter(type -> listReaderTypes(type).filter(types::contains).allMatch(type::equals))
         .toList();
+  }
+
+  /** Returns a type such as {@code String or long}, with which no declared type is compatible. */
+  static String formatConflict(List<String> types) {
+    return types.stream()
+        .flatMap(Splitter.on(" or ")::splitToStream)
+        .distinct()
+        .sorted()
+        .collect(joining(" or "));
   }
 
   private static boolean isReadable(String type, List<String> declared) {

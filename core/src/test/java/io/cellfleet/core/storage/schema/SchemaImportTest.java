@@ -10,6 +10,7 @@ import io.cellfleet.core.proto.StoredClass;
 import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,58 @@ class SchemaImportTest {
 
     assertThatThrownBy(() -> SchemaHistory.addVersion(readSchema(), laterVersion))
         .hasMessageContaining("account.cents is stored as long");
+  }
+
+  @Test
+  void checksEarlierVersionOfThisFleetAgainstBackup() {
+    ApplicationSchema numeric = addState(OLD_VERSION, "discount", "long");
+    ApplicationSchema textual = addState(OLD_VERSION, "discount", "String");
+    RecordedSchema ownBackup = recordVersions(OLD_VERSION, numeric, OLD_VERSION);
+    writeSchema(ownBackup);
+
+    assertThat(importBackup(recordVersions(OLD_VERSION, textual), OLD_VERSION, false))
+        .isCompleted();
+
+    RecordedSchema imported = readSchema();
+    for (ApplicationSchema version : List.of(numeric, textual)) {
+      assertThatThrownBy(() -> SchemaHistory.addVersion(imported, version))
+          .hasMessageContaining("account.discount is stored as String or long");
+    }
+    assertThat(SchemaHistory.addVersion(imported, OLD_VERSION)).isEqualTo(imported);
+    assertThat(importBackup(ownBackup, OLD_VERSION, false)).isCompleted();
+    assertThat(importBackup(recordVersions(OLD_VERSION, textual), OLD_VERSION, false))
+        .isCompleted();
+    assertThat(readSchema()).isEqualTo(imported);
+  }
+
+  @Test
+  void acceptsRollbackToVersionThatHasRunOnBothFleets() {
+    ApplicationSchema second = addState(OLD_VERSION, "note", "String");
+    writeSchema(recordVersions(OLD_VERSION, second));
+    RecordedSchema backup = recordVersions(OLD_VERSION, second, addState(second, "tax", "long"));
+
+    assertThat(importBackup(backup, second, false)).isCompleted();
+
+    assertThat(SchemaHistory.addVersion(readSchema(), OLD_VERSION)).isEqualTo(readSchema());
+  }
+
+  @Test
+  void refusesBackupOfFleetThatHasMovedDataSinceItRanThisVersion() {
+    writeSchema(recordVersions(OLD_VERSION));
+
+    assertThat(
+            importBackup(recordVersions(OLD_VERSION, REPLACING_VERSION), OLD_VERSION, false)
+                .exceptionNow())
+        .hasMessageContaining("account.amount was removed");
+    assertThat(
+            importBackup(
+                recordVersions(OLD_VERSION, REPLACING_VERSION, OLD_VERSION), OLD_VERSION, false))
+        .as("after that fleet's rollback")
+        .isCompleted();
+  }
+
+  private static ApplicationSchema addState(ApplicationSchema version, String name, String type) {
+    return version.toBuilder().addMembers(createMember(name, type)).build();
   }
 
   @Test
