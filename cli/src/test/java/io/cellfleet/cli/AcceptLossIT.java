@@ -7,19 +7,26 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import io.cellfleet.bench.fleet.LocalBucket;
+import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.LayerRun;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.LeaseState;
 import io.cellfleet.core.proto.OwnershipRecord;
+import io.cellfleet.core.proto.RecordBlock;
 import io.cellfleet.core.proto.StoredKeys;
+import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.storage.keyfile.KeyEntries;
 import io.cellfleet.core.storage.keyfile.KeyEntry;
 import io.cellfleet.core.storage.keyfile.KeyFileFormat;
+import io.cellfleet.core.storage.layer.LogRecords;
+import io.cellfleet.core.storage.ownership.LayerKeys;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellId;
+import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.Transaction;
 import io.cellfleet.core.storage.state.VersionFloor;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -304,6 +311,34 @@ class AcceptLossIT {
         .containsAll(listInlineKeys(record));
     checkCells(affected);
     checkRepairedBucket();
+  }
+
+  @Test
+  void schedulesPurgeOfDeletedCellInRebuiltRecord() throws Exception {
+    fleet.stopNode("n0", Process::destroy);
+    var cell = new CellId(CellId.computeHash("notebook", "deleted"), "notebook", "deleted");
+    var transaction = new Transaction(CellState.EMPTY.data());
+    transaction.allowWrites();
+    transaction.deleteCell();
+    CellChange deletion =
+        CellState.EMPTY.createChange(
+            cell,
+            CellRequest.newBuilder().setIdempotencyKey("key").build(),
+            new ExecutionResult.Returned(
+                ByteString.copyFromUtf8("secret"), transaction.takeMutations()),
+            Instant.now().getEpochSecond());
+    String layerKey = LayerKeys.formatKey(cell.hash(), 1, "0".repeat(16));
+    RecordBlock block =
+        RecordBlock.newBuilder().addRecords(LogRecords.wrapChange(deletion)).build();
+    bucket.writeObject(prefix + layerKey, Frames.encode(layerKey, block).toByteArray());
+    String key = OwnershipStore.getKey(ShardId.of(readLeaf(cell.id())));
+    corruptObject(key);
+
+    assertThat(acceptLoss(List.of(key))).containsKey(cell.id());
+
+    assertThat(readLeaf(cell.id()).getCellPurgesList())
+        .anyMatch(
+            purge -> purge.getDateSeconds() > 1_000 && purge.getHashesList().contains(cell.hash()));
   }
 
   /** Returns entries of the cell c0, in key order. */

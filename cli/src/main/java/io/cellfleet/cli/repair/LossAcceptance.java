@@ -137,7 +137,9 @@ final class LossAcceptance {
     return CellDumps.requestDumps(
         store,
         List.copyOf(Maps.filterValues(damagedShards, key -> key.startsWith("layers/")).keySet()),
-        Sets.difference(lostRecords, Set.copyOf(splitShards)),
+        store.readLiveLeases().isEmpty()
+            ? Set.of()
+            : Sets.difference(lostRecords, Set.copyOf(splitShards)),
         progress);
   }
 

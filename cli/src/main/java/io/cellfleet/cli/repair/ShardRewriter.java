@@ -237,6 +237,12 @@ record ShardRewriter(
           cells.forEach(cell -> cell.loss().ifPresent(losses::add));
           List<CellChange> changes =
               cells.stream().flatMap(cell -> cell.change().stream()).toList();
+          // The rewrite erases a deleted cell's state, but keeps its replies. A lost record had
+          // their dates.
+          PurgeSchedule.addDates(
+              record,
+              changes.stream().filter(change -> !change.getReplies().isEmpty()).toList(),
+              horizon);
           if (!preview) {
             store.await(() -> writer.appendChanges(changes));
           }
