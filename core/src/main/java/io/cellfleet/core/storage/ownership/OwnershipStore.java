@@ -256,7 +256,17 @@ public final class OwnershipStore {
     return Futures.mapAll(
             parent.value().getChildrenList(), child -> writeRecord(child, null, Priority.OWNERSHIP))
         .thenCompose(children ->
-            replaceRecord(parent, complete, Priority.OWNERSHIP).thenApply(_ -> children));
+            replaceRecord(parent, complete, Priority.OWNERSHIP)
+                .thenCombine(
+                    Futures.runAll(children, child -> copyInlineKeys(child.current().value())),
+                    (_, _) -> children));
+  }
+
+  /** A child's first record needs a mark only as the copy of its inline key entries. */
+  private CompletableFuture<Void> copyInlineKeys(OwnershipRecord child) {
+    return child.getKeys().getInlineEntries().isEmpty()
+        ? completedFuture(null)
+        : raiseMark(child, Priority.OWNERSHIP);
   }
 
   /**
