@@ -34,10 +34,10 @@ import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.ownership.ShardOwner;
 import io.cellfleet.core.storage.reader.RecordReplay;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 
 /**
  * Reads a shard's record and acts on it: learns the route, serves the shard if the record names
@@ -310,12 +310,14 @@ public final class ShardClaimer {
     }
     claimCount++;
     boolean mayBeServed = record.value().getSuccessorClaims() && !preparedRecords.contains(record);
-    return buildClaim(record.value(), ownerLease.getRecoveredRecords(), mayBeServed)
-        .handle((claim, failure) ->
-            failure == null
-                ? submitClaim(record, ownerLease, claim)
-                : detectConflict(record, failure))
-        .thenCompose(Function.identity())
+    CompletableFuture<OwnershipRecord.Builder> claim =
+        buildClaim(record.value(), ownerLease.getRecoveredRecords(), mayBeServed);
+    return claim
+        .handle((_, failure) -> Optional.ofNullable(failure))
+        .thenCompose(failure ->
+            failure.isEmpty()
+                ? submitClaim(record, ownerLease, claim.resultNow())
+                : detectConflict(record, failure.get()))
         .whenComplete((_, _) -> claimCount--);
   }
 
