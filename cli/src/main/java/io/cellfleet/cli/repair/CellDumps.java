@@ -76,7 +76,7 @@ record CellDumps(RepairBucket store, Set<String> currentKeys) {
         }
         if (elapsed.compareTo(DUMP_TIMEOUT) > 0) {
           throw new CommandException(
-              "the owner of shard %s has not written its resident cells within %d s, so no cell was changed. A node of release 0.4.0 cannot; upgrade it, and repeat the command"
+              "the owner of shard %s has not written its resident cells within %d s, so no cell was changed. Start a node if none runs, or upgrade the owner if it has release 0.4.0, and repeat the command"
                   .formatted(new ShardId(awaited.iterator().next()), DUMP_TIMEOUT.toSeconds()));
         }
         Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);

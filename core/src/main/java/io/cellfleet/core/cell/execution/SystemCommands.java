@@ -112,7 +112,9 @@ public final class SystemCommands {
         if (stored.filter(alarm -> isTriggeredBy(alarm, request)).isPresent()) {
           Alarms.cancelAlarm(transaction, request.getAlarmName());
           return runHandler(
-              request.toBuilder().setSeed(Alarms.getSeed(stored.orElseThrow())).build(),
+              request.toBuilder()
+                  .setSeed(stored.map(Alarms::getSeed).orElse(ByteString.EMPTY))
+                  .build(),
               state,
               toResult(transaction),
               executor);
