@@ -51,3 +51,12 @@ modes, so a seed fails at the deletion, and not only if a client later reads tha
 - The first attempt derived the minimum from `maxCellBytes`, for all modes. 41 of 120 seeds of `fault_free` then failed with 429s, which are correct at a budget of 2 KB.
 - One of the first 200 seeds with full backlogs did not converge. That was [a stall of the product](bugs/memory/large-roll-up.md), also at its real limits.
 - One of 200 seeds of `mixed` reported "ready while draining". `STALLED_HANDOFF_RECORD` had sent the drain to a process that another fault had just paused, so the check ran before the signal arrived. The fault now requires a running process, as `Operator.terminateNode` documents.
+
+## Measurements
+
+| Simulated seeds with `RIVAL_CLAIM` and full backlogs | Failures |
+| --- | --- |
+| Both rules removed, as in 0.4.0 | 3 of 7 |
+| Rivals spill as in 0.4.0, and successors delete only by a confirmed record | 0 of 60 |
+
+So the second rule alone protects a successor of this release beside a rival of 0.4.0. With both, 200 seeds of `ownership` without a focus passed.
