@@ -5,6 +5,7 @@ import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.core.storage.state.Inbox;
+import io.cellfleet.core.storage.state.MessageBalance;
 import io.cellfleet.core.storage.state.Outbox;
 import io.cellfleet.simulator.history.InvariantViolation;
 import java.util.Map;
@@ -36,6 +37,27 @@ final class StockConserved {
           StockConserved.class,
           "stock is lost or duplicated",
           "total=%d, expected 0".formatted(total));
+    }
+    checkMessageBalances(cells);
+  }
+
+  /** No message leaves {@code cells}, so a restore that selects them must find no difference. */
+  private static void checkMessageBalances(Map<CellId, CellState> cells) {
+    long sum = 0;
+    for (Map.Entry<CellId, CellState> cell : cells.entrySet()) {
+      sum += MessageBalance.readBalance(cell.getValue().data());
+      sum +=
+          Outbox.streamEntries(cell.getValue().data())
+              .filter(entry -> !entry.getDelivered() && !isInTransit(cell.getKey(), entry, cells))
+              .mapToLong(
+                  entry -> MessageBalance.hashMessage(Inbox.getMessageKey(cell.getKey(), entry)))
+              .sum();
+    }
+    if (sum != 0) {
+      throw new InvariantViolation(
+          StockConserved.class,
+          "the message balances do not cancel out",
+          "sum=%d, expected 0".formatted(sum));
     }
   }
 
