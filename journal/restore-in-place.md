@@ -39,10 +39,10 @@ messages are all still waiting for a locked cell. After eight scans the restore 
 - The model had a variant in which an owner unlocks a cell of an unfinished restore. It broke no assertion, because the next replacement
   is then refused and the run fails. That rule protects progress, not the stock, and the variant is gone.
 
-## What is not solved
+## Finished messages
 
-A backup shows only the messages that were pending at its cut. One that began and ended later between a selected and an unselected cell
-leaves no trace in either, so the refusal is evidence, not proof, of a closed selection. A history of changes would reveal them.
+A backup shows only the messages that were pending at its cut. A [balance in each cell](bugs/backup/partial-restore-messages.md) reveals those that began and ended later
+between a selected and an unselected cell.
 
 ## Checks
 

@@ -16,6 +16,7 @@ It also catches `--all` without `--delete-newer` after a message to a newer cell
 always pass the option. The sequence number also misses received messages. Counting messages: one in and one out cancel.
 
 **Test.** `RestoreMessagesIT.refusesSelectionThatFinishedMessageHasCrossedSinceBackup`. `refusesSelectionWithPartThatMatchesNoCell` had restored one end of a transfer, and now expects that refusal.
+The simulator checks that the balances of all cells cancel out through crashes and restores, and detects the mutation `restore-without-message-balance`.
 
 **Cost.** One more key of about 11 bytes in the changes that already record a receipt or an acknowledgement, one SHA-256 per acknowledged message, and no further commit.
 Nodes of 0.4.0 keep the key and do not update it. A message that only they handled is missed as before. One with a single counted end refuses a closed selection until the next backup.
