@@ -256,7 +256,9 @@ public final class CellMethod {
       result = ((CommandReply.Completed<?>) result).result();
     }
     if (request.getDelivery().getCall()) {
-      return OutcomeType.encodeResult(resultType, result);
+      ByteString json = OutcomeType.encodeResult(resultType, result);
+      context.recordCallResult(result);
+      return json;
     }
     return resultCodec.encodeResult(
         result,

@@ -25,6 +25,7 @@ import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.state.Alarms;
 import io.cellfleet.core.storage.state.Outbox;
 import io.cellfleet.core.storage.state.Transaction;
+import io.cellfleet.executor.codec.AmbiguityCheck;
 import io.cellfleet.executor.codec.NewerStateException;
 import io.cellfleet.executor.codec.OutcomeCheck;
 import io.cellfleet.executor.codec.RecordSources;
@@ -72,18 +73,32 @@ final class TransactionContext implements CellContext {
   }
 
   /**
-   * Returns the call's result if reading the time, opening a state or an ambiguous write has
-   * aborted it, even if cell code caught the error. Otherwise returns null.
+   * Returns the call's result if reading the time or opening a state has aborted it, even if cell
+   * code caught the error. Otherwise returns null.
    */
   ExecutionResult.@Nullable Failed getRefusal() {
-    NewerStateException ambiguity = findAmbiguousWrite();
-    return refusal != null || ambiguity == null
-        ? refusal
-        : Failure.NEWER_STATE.createResult(String.valueOf(ambiguity.getMessage()));
+    return refusal;
   }
 
-  @Nullable NewerStateException findAmbiguousWrite() {
-    return recordSources.getAmbiguityCheck().findRefusal();
+  /** Notes the {@code result} with which the method answers another cell's call. */
+  void recordCallResult(Object result) {
+    recordSources.findAmbiguityCheck().ifPresent(check -> check.recordCallResult(result));
+  }
+
+  /**
+   * Decides on the unknown members, after the method has returned.
+   *
+   * @throws NewerStateException if the command could lose or misplace a newer member
+   */
+  void finishMethod() {
+    recordSources.findAmbiguityCheck().ifPresent(check -> check.finishCommand(this::restoreValue));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal value could follow a deletion.
+  private void restoreValue(ByteString key, AmbiguityCheck.Encodings encodings) {
+    if (transaction.readKey(key) == encodings.stored()) {
+      transaction.writeKey(key, encodings.withAbandonedMembers());
+    }
   }
 
   /** Writes the logged events, unless this run was aborted and the node will repeat it. */
@@ -166,7 +181,7 @@ final class TransactionContext implements CellContext {
       @Override
       public void clear() {
         transaction.deleteKey(key);
-        sources.recordDeletion();
+        sources.recordDeletion(key);
       }
     };
   }
@@ -362,7 +377,7 @@ final class TransactionContext implements CellContext {
 
   private ByteString encodeArgument(StoredArgument target, Record argument) {
     if (target.hasMembers()) {
-      recordSources.getAmbiguityCheck().checkStoredArgument();
+      recordSources.findAmbiguityCheck().ifPresent(AmbiguityCheck::recordStoredArgument);
     }
     return target.encodeArgument(argument, guard.getStoredMembers());
   }

@@ -94,7 +94,7 @@ final class TransactionMap<K, V> implements StoredMap<K, V> {
       return false;
     }
     transaction.deleteKey(entryKey);
-    sources.recordDeletion();
+    sources.recordDeletion(entryKey);
     writeSize(size() - 1);
     return true;
   }

@@ -9,6 +9,7 @@ import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.storage.state.PageMisses;
 import io.cellfleet.core.storage.state.Transaction;
 import io.cellfleet.executor.codec.Json;
+import io.cellfleet.executor.codec.NewerStateException;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -117,6 +118,7 @@ public final class TransactionRunner {
       if (heapFailure.isPresent()) {
         throw heapFailure.get();
       }
+      context.finishMethod();
       result = new ExecutionResult.Returned(body, transaction.takeMutations());
     } catch (Throwable caught) {
       Throwable thrown = HeapGuard.takeFailure(caught).orElse(caught);
@@ -127,7 +129,7 @@ public final class TransactionRunner {
         return misses.findFailure().get();
       }
       if (context.getRefusal() != null) {
-        return reportRefusal(request, context, context.getRefusal());
+        return context.getRefusal();
       }
       if (thrown instanceof HeapGuard.SharedShortageError) {
         return Failure.RESULTS_OVERLOADED;
@@ -147,7 +149,7 @@ public final class TransactionRunner {
       return misses.findFailure().get();
     }
     if (context.getRefusal() != null) {
-      return reportRefusal(request, context, context.getRefusal());
+      return context.getRefusal();
     }
     if (meter.isRefused()) {
       return Failure.RESULTS_OVERLOADED;
@@ -159,16 +161,6 @@ public final class TransactionRunner {
         : result;
   }
 
-  /** An ambiguous write needs an operator, so the listener gets its stack trace. */
-  private ExecutionResult reportRefusal(
-      CellRequest request, TransactionContext context, ExecutionResult refusal) {
-    Throwable ambiguity = context.findAmbiguousWrite();
-    if (ambiguity != null) {
-      exceptionListener.accept(request, ambiguity);
-    }
-    return refusal;
-  }
-
   static String formatMethod(CellRequest request) {
     return request.getType() + "." + request.getMethod();
   }
@@ -178,6 +170,8 @@ public final class TransactionRunner {
       case RejectionException rejection -> new ExecutionResult.Rejected(encodeProblem(rejection));
       case InvalidArgumentException _ ->
           Failure.INVALID_ARGUMENT.createResult(String.valueOf(thrown.getMessage()));
+      case NewerStateException _ ->
+          Failure.NEWER_STATE.createResult(String.valueOf(thrown.getMessage()));
       case StackOverflowError _ -> describeFailure(Failure.CELL_STACK_OVERFLOW, thrown, request);
       case OutOfMemoryError _ -> describeFailure(Failure.CELL_MEMORY_EXCEEDED, thrown, request);
       case Json.DocumentTooLargeException _ ->

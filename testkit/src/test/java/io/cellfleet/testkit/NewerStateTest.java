@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An old version edits bookings whose phone numbers only the new version declares. In the expected
@@ -43,6 +42,7 @@ class NewerStateTest {
     MOVE_INSTANCE_WITHOUT_FIELD_ONTO_OTHER,
     UPDATE_AND_SEND_WITHOUT_ARGUMENT,
     REBUILD_WITHOUT_FIELD_UNDER_NEW_KEY,
+    REFUSED_OVERWRITE_UNREAD,
     REFUSED_REBUILD_ONTO_OTHER,
     REFUSED_REBUILD_UNDER_NEW_KEY,
     REFUSED_REBUILD_WITHOUT_FIELD_ONTO_OTHER,
@@ -62,7 +62,6 @@ class NewerStateTest {
   /** Edits of the value {@code day}, which has the same bookings in a list and in a map. */
   enum ValueEdit {
     UPDATE_ELEMENT,
-    REBUILD_ALL_REVERSED,
     APPEND_AFTER_SECOND_READ,
     REMOVE_ELEMENT,
     MOVE_MAP_INSTANCE,
@@ -71,6 +70,10 @@ class NewerStateTest {
     REFUSED_MOVE_MAP_INSTANCE_AND_REUSE_KEY,
     REFUSED_SWAP_REBUILT_MAP_ENTRIES,
     REFUSED_SWAP_REBUILT_MAP_ENTRIES_WITH_ONE_FIELD,
+    REFUSED_REBUILD_ALL_REVERSED,
+    REFUSED_SWAP_REBUILT_MAP_ENTRIES_IN_TWO_WRITES,
+    REFUSED_ADD_COPY_THEN_REMOVE,
+    REFUSED_REBUILD_ELEMENT_WITHOUT_FIELD_ONTO_MAP_KEY,
     REFUSED_CHANGE_ELEMENT_KEY,
     REFUSED_CHANGE_ELEMENT_KEY_IN_TWO_WRITES,
     REFUSED_MOVE_TO_OTHER_COMPONENT,
@@ -129,6 +132,7 @@ class NewerStateTest {
           context.sendMessage("other", OldSalon::acceptSignal);
         }
         case REBUILD_WITHOUT_FIELD_UNDER_NEW_KEY -> rebuildBooking(11, 12);
+        case REFUSED_OVERWRITE_UNREAD -> bookings.put(9L, new Booking(9, "dave"));
         case REFUSED_REBUILD_ONTO_OTHER -> rebuildBooking(9, 10);
         case REFUSED_REBUILD_UNDER_NEW_KEY -> rebuildBooking(9, 12);
         case REFUSED_REBUILD_WITHOUT_FIELD_ONTO_OTHER -> rebuildBooking(11, 10);
@@ -184,7 +188,7 @@ class NewerStateTest {
       Optional<Booking> current = stored.current();
       switch (request.edit()) {
         case UPDATE_ELEMENT -> list.set(0, new Booking(9, "ann"));
-        case REBUILD_ALL_REVERSED ->
+        case REFUSED_REBUILD_ALL_REVERSED ->
             list =
                 list.reversed().stream().map(old -> new Booking(old.hour(), old.guest())).toList();
         case APPEND_AFTER_SECOND_READ -> list.add(new Booking(day.get().list().size(), "dave"));
@@ -202,6 +206,20 @@ class NewerStateTest {
             map.putAll(Map.of("a", new Booking(9, "bob"), "b", new Booking(10, "alice")));
         case REFUSED_SWAP_REBUILT_MAP_ENTRIES_WITH_ONE_FIELD ->
             map.putAll(Map.of("a", new Booking(9, "carol"), "c", new Booking(11, "alice")));
+        case REFUSED_SWAP_REBUILT_MAP_ENTRIES_IN_TWO_WRITES -> {
+          map.put("a", new Booking(9, "bob"));
+          day.set(new Day(list, map, current));
+          map.put("b", new Booking(10, "alice"));
+        }
+        case REFUSED_ADD_COPY_THEN_REMOVE -> {
+          list.add(new Booking(12, "alice"));
+          day.set(new Day(list, map, current));
+          list = new ArrayList<>(day.get().list());
+          list.removeFirst();
+          map = day.get().map();
+        }
+        case REFUSED_REBUILD_ELEMENT_WITHOUT_FIELD_ONTO_MAP_KEY ->
+            map.put("b", new Booking(10, list.removeLast().guest()));
         case REFUSED_CHANGE_ELEMENT_KEY -> list.set(0, new Booking(12, "alice"));
         case REFUSED_CHANGE_ELEMENT_KEY_IN_TWO_WRITES -> {
           list.removeFirst();
@@ -375,7 +393,6 @@ class NewerStateTest {
   @ParameterizedTest
   @CsvSource({
     "UPDATE_ELEMENT, ann1 bob2 carol / alice1 bob2 carol",
-    "REBUILD_ALL_REVERSED, carol bob2 alice1 / alice1 bob2 carol",
     "APPEND_AFTER_SECOND_READ, alice1 bob2 carol dave / alice1 bob2 carol",
     "UPDATE_MAP_ENTRY, alice1 bob2 carol / ann1 bob2 carol",
     "UPDATE_ELEMENT_IN_TWO_WRITES, ann1 bob2 carol / alice1 bob2 carol",
@@ -427,14 +444,18 @@ class NewerStateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "KI-1: A swap reads and writes the same keys as an update of both records",
-      withExceptions = AssertionError.class)
+  void versionWithoutReplacesKeepsFieldThatAnotherVersionHasAbandoned() {
+    fleet.deployVersion(SalonWithoutPhones.class);
+
+    refusesAmbiguousEditOfMap(MapEdit.REFUSED_REBUILD_UNDER_NEW_KEY);
+  }
+
+  @Test
   void showsReplacedFieldOnNoOtherRecordAfterSwapAndRollback() {
     deploySalon(SalonWithoutPhones.class)
         .callMethod(SalonWithoutPhones::editMap, new MapRequest(MapEdit.REFUSED_SWAP_REBUILT));
 
-    assertThat(formatMap()).doesNotContain("alice2");
+    assertThat(formatMap()).isEqualTo("bob alice carol");
   }
 
   @ParameterizedTest
@@ -442,7 +463,8 @@ class NewerStateTest {
     "REFUSED_REBUILD_ONTO_OTHER, alice! carol",
     "REFUSED_REBUILD_WITHOUT_FIELD_ONTO_OTHER, alice1 carol!",
     "UPDATE_IN_PLACE, alice!1 bob2 carol",
-    "REFUSED_UPDATE_TWO_IN_PLACE, alice!1 bob!2 carol",
+    "REFUSED_UPDATE_TWO_IN_PLACE, alice! bob! carol",
+    "REFUSED_OVERWRITE_UNREAD, dave bob2 carol",
     "MOVE_INSTANCE_ONTO_OTHER, alice1 carol"
   })
   void showsReplacedFieldOnNoOtherRecordAfterRollback(MapEdit edit, String expected) {

@@ -1,177 +1,202 @@
 package io.cellfleet.executor.codec;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.executor.WorkerThread;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses the writes of one command that could lose or misplace a newer member.
+ * Collects what one command reads, changes and sends, and decides at its end whether that could
+ * lose or misplace an unknown member.
  *
  * <p>A new record instance gets the unknown members of the record that it replaces. That is right
- * for an update in place, and wrong if cell code has rebuilt the instance from another record. The
- * two cannot be told apart, so a new instance is refused if the command has seen another possible
- * origin and either record has a newer member. Possible origins are the values that the command has
- * read under other keys, and the records that it has read and removed. A new instance is also
- * refused if the record that it replaces may have moved, since both would then have that record's
- * members.
+ * for an update, and wrong for a copy of another record, and the two cannot be told apart. So a
+ * command that stores a new instance is unambiguous only if it has read no other key, and changes
+ * no second record. An ambiguous command is refused for a newer member, and drops a member that
+ * {@code @Replaces} names.
  *
  * <p>Owned by the transaction's thread.
  */
 public final class AmbiguityCheck {
-  /** How a written record gets an unknown member from outside its own stored position. */
-  enum Transfer {
-    /** A new instance gets it from the record that it replaces. */
-    INHERITED,
-    /** A decoded instance takes it to another key or position. */
+  enum ChangeKind {
+    /** A new instance replaces a stored record, and gets its unknown members. */
+    REBUILT,
+    /** A new instance replaces nothing. */
+    ADDED,
+    /** A record that the command has read has left its position. */
+    REMOVED,
+    /** A decoded instance is stored at another position. */
     MOVED
   }
 
-  /** The first key whose record-valued content was decoded. */
-  private @Nullable ByteString firstKey;
+  /** A change of a record of {@code type}, whose own unknown members are {@code members}. */
+  record Change(
+      ChangeKind kind, Class<?> type, RecordPosition position, UnknownData.OwnMembers members) {
+    boolean isNewInstance() {
+      return kind == ChangeKind.REBUILT || kind == ChangeKind.ADDED;
+    }
 
-  private boolean hasSeveralKeys;
+    /** Returns whether one of the two records could be a copy of the other. */
+    boolean conflictsWith(Change other) {
+      return (isNewInstance() || other.isNewInstance())
+          && !isSideEffectOf(other)
+          && !other.isSideEffectOf(this);
+    }
 
-  /** The first newer member that was decoded, and its key. */
-  private @Nullable UnknownMember firstNewerMember;
-
-  private @Nullable ByteString firstNewerKey;
-
-  /** A newer member that was decoded under a key other than {@link #firstNewerKey}. */
-  private @Nullable UnknownMember secondNewerMember;
-
-  /** A newer member of a record that the command may have removed after reading it. */
-  private @Nullable UnknownMember removedMember;
-
-  /** The types of the removed records, each with one of their newer members if they have any. */
-  private final Map<Class<?>, @Nullable UnknownMember> removedTypes = new HashMap<>();
-
-  /** The first transfer of each newer member. Null until there is one. */
-  private @Nullable Map<UnknownMember, Transfer> transfers;
-
-  /** The decoded keys that have an unknown member. Null until there is one. */
-  private @Nullable Set<ByteString> keysWithUnknownMember;
-
-  private @Nullable NewerStateException refusal;
-
-  /** Returns the first refusal, which ends the command even if cell code has caught it. */
-  public @Nullable NewerStateException findRefusal() {
-    return refusal;
+    /**
+     * Records are immutable, so a change rebuilds those around it. Their required components, such
+     * as a total, count as parts of them, unless they have the changed record's class.
+     */
+    private boolean isSideEffectOf(Change other) {
+      return kind == ChangeKind.REBUILT
+          && (type.equals(other.type)
+              ? other.kind == ChangeKind.REBUILT && position.contains(other.position)
+              : position.getOwner().contains(other.position));
+    }
   }
 
-  /** Throws if the argument of an alarm or message could be a copy that lacks a newer member. */
-  public void checkStoredArgument() {
-    refuseIfNewer(firstNewerMember, "passes an argument to an alarm or message after reading it");
+  /** A written value, without and with the abandoned members that its new instances inherit. */
+  public record Encodings(ByteString stored, ByteString withAbandonedMembers) {}
+
+  private record Refusal(UnknownMember member, String cause) {}
+
+  /** The strictest unknown member of each decoded key that has one. */
+  private final Map<ByteString, UnknownMember> readMembers = new HashMap<>();
+
+  /** The first two entries of {@link #readMembers} with a newer member. */
+  private final Map<ByteString, UnknownMember> newerMembersByKey = new HashMap<>();
+
+  /** A newer member of each class whose decoded records have had one. */
+  private final Map<Class<?>, UnknownMember> newerMembersByType = new HashMap<>();
+
+  private final Set<Change> changes = new LinkedHashSet<>();
+  private final List<Change> newInstances = new ArrayList<>();
+  private final Map<ByteString, Encodings> encodings = new HashMap<>();
+  private final List<Object> rebuiltInstances = new ArrayList<>();
+  private @Nullable Refusal refusal;
+
+  void recordRead(ByteString key, UnknownMember strictestMember) {
+    readMembers.merge(key, strictestMember, UnknownMember::selectStricter);
+    if (strictestMember.isNewer() && newerMembersByKey.size() < 2) {
+      newerMembersByKey.putIfAbsent(key, strictestMember);
+    }
   }
 
-  void recordRead(ByteString key, @Nullable UnknownMember strictestMember) {
-    if (firstKey == null) {
-      firstKey = key;
-    } else if (!hasSeveralKeys) {
-      hasSeveralKeys = !firstKey.equals(key);
+  void recordNewerMember(Class<?> type, UnknownMember member) {
+    newerMembersByType.putIfAbsent(type, member);
+  }
+
+  boolean hasReadUnknownMember() {
+    return !readMembers.isEmpty();
+  }
+
+  /** Returns whether the command has decoded a value of {@code key} with an unknown member. */
+  boolean hasReadUnknownMember(ByteString key) {
+    return readMembers.containsKey(key);
+  }
+
+  void recordDeletion(ByteString key) {
+    UnknownMember member = readMembers.get(key);
+    if (member != null) {
+      var members = new UnknownData.OwnMembers(member.isNewer() ? member : null, false);
+      changes.add(
+          new Change(ChangeKind.REMOVED, Record.class, RecordPosition.createRoot(key), members));
     }
-    if (strictestMember != null) {
-      if (keysWithUnknownMember == null) {
-        keysWithUnknownMember = new HashSet<>();
-      }
-      keysWithUnknownMember.add(key);
+  }
+
+  void recordCellDeletion() {
+    readMembers.keySet().forEach(this::recordDeletion);
+  }
+
+  /** Records a change within the value of {@code key}. */
+  void recordChange(ByteString key, Change change) {
+    if (refusal == null && changes.add(change) && change.isNewInstance()) {
+      newInstances.add(change);
+      newerMembersByKey.forEach((readKey, member) -> {
+        if (!readKey.equals(key)) {
+          recordAmbiguity(member, "stores a new record instance after reading another key");
+        }
+      });
     }
-    if (!isNewer(strictestMember)) {
-      return;
+  }
+
+  void recordRebuiltInstance(Object record) {
+    if (refusal == null && !newerMembersByType.isEmpty()) {
+      rebuiltInstances.add(record);
     }
-    if (firstNewerKey == null) {
-      firstNewerKey = key;
-      firstNewerMember = strictestMember;
-    } else if (secondNewerMember == null && !firstNewerKey.equals(key)) {
-      secondNewerMember = strictestMember;
+  }
+
+  void recordEncodings(ByteString key, Encodings valueEncodings) {
+    encodings.put(key, valueEncodings);
+  }
+
+  /** Records that the command passes data to an alarm, message, call, handler or task. */
+  public void recordStoredArgument() {
+    for (UnknownMember member : newerMembersByKey.values()) {
+      recordAmbiguity(member, "passes an argument to an alarm, message or task after reading it");
     }
   }
 
   /**
-   * Returns whether the command has read a record, but not the stored value of {@code key}, which
-   * has an unknown member. A new instance under {@code key} then cannot derive from that value.
+   * Records that the command returns {@code result} to a calling cell. The result of an update may
+   * be the updated record, which keeps its members in this cell.
    */
-  boolean hasReadOnlyOtherKeys(ByteString key) {
-    return firstKey != null
-        && (keysWithUnknownMember == null || !keysWithUnknownMember.contains(key));
-  }
-
-  /** Records the deletion of a key or of the cell. */
-  void recordDeletion() {
-    removedMember = UnknownMember.selectStricter(removedMember, firstNewerMember);
-  }
-
-  /** Records that a write omits a stored record of {@code type}. */
-  void recordRemoval(Class<?> type, @Nullable UnknownMember strictestMember) {
-    // A command that has read no record cannot have copied this one.
-    if (firstKey != null) {
-      UnknownMember newer = isNewer(strictestMember) ? strictestMember : null;
-      removedMember = UnknownMember.selectStricter(removedMember, newer);
-      removedTypes.put(type, UnknownMember.selectStricter(removedTypes.get(type), newer));
+  public void recordCallResult(Object result) {
+    TypeCodec codec = ValueCodec.forOutcome(result.getClass()).getCodec();
+    for (Change change : changes) {
+      if (change.kind() == ChangeKind.REMOVED && !codec.listChildren().isEmpty()) {
+        recordAmbiguity(change.members().newerMember(), "removes a record and answers a call");
+      }
+    }
+    if (!newerMembersByType.isEmpty() && !rebuiltInstances.contains(result)) {
+      TypeCodecs.streamCodecs(codec)
+          .forEach(nested ->
+              recordAmbiguity(
+                  newerMembersByType.get(nested.findRecordType()), "returns a record to a caller"));
     }
   }
 
-  /** Throws if the command both moves a newer {@code member} and lets a new instance inherit it. */
-  void recordTransfer(UnknownMember member, Transfer transfer) {
-    if (!member.isNewer()) {
-      return;
-    }
-    if (transfers == null) {
-      transfers = new HashMap<>();
-    }
-    Transfer first = transfers.putIfAbsent(member, transfer);
-    if (first != null && first != transfer) {
-      refuseIfNewer(member, "moves a record and replaces one by a new record instance");
-    }
-  }
-
-  /** Throws if several new instances in one {@code Map} could have exchanged {@code member}. */
-  void checkRebuiltEntries(@Nullable UnknownMember member) {
-    // A command that has read no record cannot have copied one.
-    if (firstKey != null) {
-      refuseIfNewer(member, "replaces several entries of a Map by new record instances");
+  /** Has {@link #finishCommand} refuse the command if {@code member} is a newer one. */
+  void recordAmbiguity(@Nullable UnknownMember member, String cause) {
+    if (refusal == null && member != null && member.isNewer()) {
+      refusal = new Refusal(member, cause);
     }
   }
 
   /**
-   * Throws if the write of {@code key} is ambiguous. Its removals must have been recorded.
+   * Ends the command. If it is unambiguous, {@code restorer} gets each value that was stored
+   * without the abandoned members of its predecessor.
    *
-   * @param newTypes the types of its new instances, each with a member that one of them inherits
-   * @param addsRecord whether a new instance may replace no stored record
+   * @throws NewerStateException if the command could lose or misplace a newer member
    */
-  void checkWrite(
-      ByteString key, Map<Class<?>, @Nullable UnknownMember> newTypes, boolean addsRecord) {
-    boolean hasReadOtherKey = hasSeveralKeys || (firstKey != null && !firstKey.equals(key));
-    newTypes.forEach((type, inheritedMember) -> {
-      if (hasReadOtherKey) {
-        String cause = "stores a new record instance after reading a record under another key";
-        refuseIfNewer(key.equals(firstNewerKey) ? secondNewerMember : firstNewerMember, cause);
-        refuseIfNewer(inheritedMember, cause);
+  public void finishCommand(BiConsumer<ByteString, Encodings> restorer) {
+    for (Change change : changes) {
+      UnknownMember member = change.members().newerMember();
+      if (refusal == null && member != null && hasConflict(change)) {
+        recordAmbiguity(member, "stores a new record instance and changes a second record");
       }
-      String cause = "removes a record and stores a new record instance";
-      if (addsRecord) {
-        refuseIfNewer(removedMember, cause);
-      }
-      if (removedTypes.containsKey(type)) {
-        refuseIfNewer(removedTypes.get(type), cause);
-        refuseIfNewer(inheritedMember, cause);
-      }
-    });
-  }
-
-  /** Throws {@link NewerStateException} if {@code member} is a newer one. */
-  void refuseIfNewer(@Nullable UnknownMember member, String cause) {
-    if (member != null && member.isNewer()) {
-      if (refusal == null) {
-        refusal = new NewerStateException(member, cause);
-      }
-      throw refusal;
+    }
+    if (refusal != null) {
+      throw new NewerStateException(refusal.member(), refusal.cause());
+    }
+    if (!encodings.isEmpty()
+        && changes.stream()
+            .filter(change -> change.kind() == ChangeKind.REBUILT)
+            .noneMatch(change -> change.members().hasAbandonedMember() && hasConflict(change))) {
+      encodings.forEach(restorer);
     }
   }
 
-  private static boolean isNewer(@Nullable UnknownMember member) {
-    return member != null && member.isNewer();
+  /** The callers stop at the first conflict. Without one, either side of the search is short. */
+  private boolean hasConflict(Change change) {
+    WorkerThread.checkCancellation();
+    return (change.isNewInstance() ? changes : newInstances)
+        .stream().anyMatch(change::conflictsWith);
   }
 }

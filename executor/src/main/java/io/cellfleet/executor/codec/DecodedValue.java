@@ -19,17 +19,18 @@ final class DecodedValue {
    * The origin of a decoded record.
    *
    * @param offset the number of bytes that the command had decoded before the record's value
-   * @param codec identifies the schema path within the state
+   * @param data its codec identifies the schema path within the state
    * @param elementIndex the record's index in its stored list, or -1
    */
   record RecordSource(
       ByteString stateKey,
       long offset,
-      RecordCodec codec,
-      @Nullable UnknownData data,
+      UnknownData.InRecord data,
+      RecordPosition position,
       int elementIndex) {}
 
   private final StateView state;
+  private final ByteString key;
   private final TypeCodec codec;
   private final ByteString json;
   private final long offset;
@@ -41,8 +42,9 @@ final class DecodedValue {
   private @Nullable UnknownData data;
   private boolean indexed;
 
-  DecodedValue(StateView state, TypeCodec codec, ByteString json, long offset) {
+  DecodedValue(StateView state, ByteString key, TypeCodec codec, ByteString json, long offset) {
     this.state = state;
+    this.key = key;
     this.codec = codec;
     this.json = json;
     this.offset = offset;
@@ -54,10 +56,10 @@ final class DecodedValue {
 
   /** Notes that a record of {@code recordCodec} has the undeclared member {@code name}. */
   void addUnknownMember(RecordCodec recordCodec, String name, JsonToken valueToken) {
-    if (strictestMember == null || !strictestMember.isNewer()) {
-      strictestMember =
-          UnknownMember.selectStricter(
-              strictestMember, state.getMembers().classifyMember(recordCodec, name, valueToken));
+    UnknownMember member = state.getMembers().classifyMember(recordCodec, name, valueToken);
+    strictestMember = UnknownMember.selectStricter(strictestMember, member);
+    if (member.isNewer()) {
+      state.getAmbiguityCheck().recordNewerMember(recordCodec.findRecordType(), member);
     }
   }
 
@@ -81,8 +83,8 @@ final class DecodedValue {
     return json.size();
   }
 
-  boolean isDecodingOf(TypeCodec otherCodec, ByteString otherJson) {
-    return codec.equals(otherCodec) && json.equals(otherJson);
+  boolean isDecodingOf(ByteString otherKey, TypeCodec otherCodec, ByteString otherJson) {
+    return key.equals(otherKey) && codec.equals(otherCodec) && json.equals(otherJson);
   }
 
   boolean isIndexed() {
@@ -98,15 +100,16 @@ final class DecodedValue {
   void addToIndex(Map<Object, RecordSource> index) {
     data =
         UnknownDataParser.parseDecodedValue(
+            key,
             codec,
             json,
             state.getMembers(),
             instances,
-            (instance, recordCodec, recordData, elementIndex) ->
+            (instance, recordData, position, elementIndex) ->
                 index.put(
                     instance,
                     new RecordSource(
-                        state.getStateKey(), offset, recordCodec, recordData, elementIndex)));
+                        state.getStateKey(), offset, recordData, position, elementIndex)));
     indexed = true;
   }
 

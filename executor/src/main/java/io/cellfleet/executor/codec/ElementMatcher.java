@@ -9,6 +9,7 @@ import io.cellfleet.executor.codec.RecordSources.StateView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -50,6 +51,10 @@ final class ElementMatcher {
   private final int[] predecessors;
 
   private final boolean[] storedMatched;
+
+  /** The indexes of the new instances that were matched by index, since their key is not unique. */
+  private final BitSet matchedByIndex = new BitSet();
+
   private int matchCount;
 
   /** {@code ambiguityListener} may throw. Otherwise the ambiguous elements have no predecessor. */
@@ -79,7 +84,11 @@ final class ElementMatcher {
     }
   }
 
-  boolean hasPredecessor(int index) {
+  boolean isMatchedByIndex(int index) {
+    return matchedByIndex.get(index);
+  }
+
+  private boolean hasPredecessor(int index) {
     return predecessors[index] >= 0;
   }
 
@@ -115,12 +124,13 @@ final class ElementMatcher {
     for (int index = 0; index < elements.size(); index++) {
       if (!hasPredecessor(index)) {
         WorkerThread.checkCancellation();
-        KeyGroup group = groups.computeIfAbsent(getKey(elements.get(index)), _ -> new KeyGroup());
+        KeyGroup group =
+            groups.computeIfAbsent(codec.getElementKey(elements.get(index)), _ -> new KeyGroup());
         (findSource(index) == null ? group.newIndexes : group.decodedIndexes).add(index);
       }
     }
     for (int storedIndex = 0; storedIndex < storedValues.size(); storedIndex++) {
-      KeyGroup group = groups.get(getKey(storedValues.get(storedIndex)));
+      KeyGroup group = groups.get(codec.getElementKey(storedValues.get(storedIndex)));
       if (group != null) {
         group.storedCount++;
         if (!storedMatched[storedIndex]) {
@@ -184,13 +194,13 @@ final class ElementMatcher {
           UnknownMember.selectStricter(
               member, UnknownData.findStrictestMember(stored.elements().get(storedIndex)));
     }
-    // Several new instances may have changed their order, which only a permutation reveals. That
-    // is not enough for a newer member.
+    // Several new instances may have changed their order, which only a permutation reveals.
     if (indexes.equals(group.storedIndexes)
-        && (indexes.size() == 1
-            || member == null
-            || (!member.isNewer() && !isReordered(indexes, storedValues)))) {
-      indexes.forEach(index -> addMatch(index, index));
+        && (member == null || !isReordered(indexes, storedValues))) {
+      for (int index : indexes) {
+        addMatch(index, index);
+        matchedByIndex.set(index);
+      }
     } else if (member != null) {
       ambiguityListener.accept(member);
     }
@@ -199,13 +209,10 @@ final class ElementMatcher {
   /** Elements that differ only in unknown members are one element of this version's set. */
   private void checkMergedElements(List<Object> storedValues) {
     Multiset<Object> storedCounts = HashMultiset.create(storedValues);
-    if (elements.stream().anyMatch(element -> storedCounts.count(element) > 1)) {
-      ambiguityListener.accept(stored.strictestMember());
+    UnknownMember member = stored.strictestMember();
+    if (member != null && elements.stream().anyMatch(element -> storedCounts.count(element) > 1)) {
+      ambiguityListener.accept(member);
     }
-  }
-
-  private Object getKey(Object element) {
-    return codec.getRecordCodec(element).getKey(element);
   }
 
   private boolean isReordered(List<Integer> indexes, List<Object> storedValues) {

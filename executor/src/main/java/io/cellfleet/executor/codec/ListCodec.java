@@ -101,6 +101,11 @@ record ListCodec(TypeCodec elementCodec, boolean isSet) implements TypeCodec {
     }
   }
 
+  /** Returns what identifies {@code element}, which is a record. */
+  Object getElementKey(Object element) {
+    return getRecordCodec(element).getKey(element);
+  }
+
   /** Returns the codec of {@code element}, which is a record. */
   RecordCodec getRecordCodec(Object element) {
     return elementCodec instanceof SealedCodec sealed

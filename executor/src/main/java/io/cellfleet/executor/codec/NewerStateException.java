@@ -1,6 +1,6 @@
 package io.cellfleet.executor.codec;
 
-/** A write could lose a member of a newer application version, or give it to the wrong record. */
+/** A command could lose a member of a newer application version, or give it to the wrong record. */
 public final class NewerStateException extends IllegalStateException {
   private static final long serialVersionUID = 1;
 

@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,6 @@ public final class RecordSources {
    */
   private record LastWrite(Class<?> type, long offset, long otherTypeOffset) {}
 
-  private final AmbiguityCheck ambiguityCheck = new AmbiguityCheck();
   private final Map<ByteString, LastWrite> lastWrites = new HashMap<>();
 
   /** Oldest first. */
@@ -49,10 +49,16 @@ public final class RecordSources {
   /** The sources that have left {@link #values}, with weak identity keys. Usually null. */
   private @Nullable Map<Object, RecordSource> weakIndex;
 
+  /** Null until the command meets an unknown member. */
+  private @Nullable AmbiguityCheck ambiguityCheck;
+
+  /** The first key whose record-valued content was decoded. */
+  private @Nullable ByteString firstKey;
+
+  private boolean hasSeveralKeys;
   private final boolean tracksReads;
   private long decodedBytes;
   private long cellDeletionOffset;
-  private boolean hasUnknownMember;
 
   private RecordSources(boolean tracksReads) {
     this.tracksReads = tracksReads;
@@ -72,14 +78,15 @@ public final class RecordSources {
     return new StateView(stateKey, type, members);
   }
 
-  public AmbiguityCheck getAmbiguityCheck() {
-    return ambiguityCheck;
+  /** Returns an empty value unless the command has met an unknown member. */
+  public Optional<AmbiguityCheck> findAmbiguityCheck() {
+    return Optional.ofNullable(ambiguityCheck);
   }
 
   /** Invalidates every source, since the cell's later writes start from empty state. */
   public void recordCellDeletion() {
     cellDeletionOffset = decodedBytes;
-    ambiguityCheck.recordDeletion();
+    findAmbiguityCheck().ifPresent(AmbiguityCheck::recordCellDeletion);
   }
 
   /** A large value with unknown members stays while the command reads twice its size again. */
@@ -120,10 +127,12 @@ public final class RecordSources {
       this.members = members;
     }
 
-    /** Records the deletion of a key of this state. */
-    public void recordDeletion() {
+    /** Records the deletion of {@code key} from this state. */
+    public void recordDeletion(ByteString key) {
       recordWrite();
-      ambiguityCheck.recordDeletion();
+      if (ambiguityCheck != null) {
+        ambiguityCheck.recordDeletion(key);
+      }
     }
 
     /** Invalidates the sources that other classes have decoded from this state. */
@@ -154,12 +163,23 @@ public final class RecordSources {
     }
 
     AmbiguityCheck getAmbiguityCheck() {
+      if (ambiguityCheck == null) {
+        ambiguityCheck = new AmbiguityCheck();
+      }
       return ambiguityCheck;
     }
 
     /** Returns whether the command has decoded an unknown member in any state. */
     boolean hasDecodedUnknownMember() {
-      return hasUnknownMember;
+      return ambiguityCheck != null && ambiguityCheck.hasReadUnknownMember();
+    }
+
+    boolean hasReadRecord() {
+      return firstKey != null;
+    }
+
+    boolean hasReadOtherKey(ByteString key) {
+      return hasSeveralKeys || (firstKey != null && !firstKey.equals(key));
     }
 
     /** Called before a stored value of {@code byteCount} bytes is decoded. */
@@ -167,8 +187,8 @@ public final class RecordSources {
       evictValues(byteCount);
     }
 
-    DecodedValue startDecoding(TypeCodec codec, ByteString json) {
-      return new DecodedValue(this, codec, json, decodedBytes);
+    DecodedValue startDecoding(ByteString key, TypeCodec codec, ByteString json) {
+      return new DecodedValue(this, key, codec, json, decodedBytes);
     }
 
     /** Adds {@code value}, which was stored under {@code key}, after its successful decoding. */
@@ -176,23 +196,28 @@ public final class RecordSources {
       values.addLast(value);
       getUnindexedValues().addLast(value);
       decodedBytes = value.getEndOffset();
-      hasUnknownMember |= value.findStrictestMember() != null;
-      ambiguityCheck.recordRead(key, value.findStrictestMember());
+      hasSeveralKeys = hasReadOtherKey(key);
+      firstKey = firstKey == null ? key : firstKey;
+      UnknownMember member = value.findStrictestMember();
+      if (member != null) {
+        getAmbiguityCheck().recordRead(key, member);
+      }
     }
 
-    /** Returns the unknown data of the stored {@code json}, which a write is about to replace. */
-    @Nullable UnknownData findUnknownData(TypeCodec codec, ByteString json) {
+    /**
+     * Returns the unknown data of the {@code json} of {@code key}, which a write is about to
+     * replace. Returns null if neither it nor an earlier read of that key has an unknown member.
+     */
+    @Nullable UnknownData findUnknownData(ByteString key, TypeCodec codec, ByteString json) {
       DecodedValue last = values.peekLast();
-      if (last == null || !last.isDecodingOf(codec, json)) {
-        return Json.readDocument(json, codec::containsUnknownMember)
+      boolean wasRead = ambiguityCheck != null && ambiguityCheck.hasReadUnknownMember(key);
+      if (last == null || !last.isDecodingOf(key, codec, json)) {
+        return wasRead || Json.readDocument(json, codec::containsUnknownMember)
             ? UnknownDataParser.parseValue(codec, json, members)
             : null;
       }
-      if (last.findStrictestMember() == null) {
+      if (!wasRead) {
         return null;
-      }
-      if (!last.getState().stateKey.equals(stateKey)) {
-        return UnknownDataParser.parseValue(codec, json, members);
       }
       indexValues();
       return last.findData();
@@ -226,7 +251,7 @@ public final class RecordSources {
 
     /** Returns whether {@code source} was decoded at the path of {@code codec} in this state. */
     boolean hasSamePath(RecordSource source, RecordCodec codec) {
-      return source.codec().equals(codec) && source.stateKey().equals(stateKey);
+      return source.data().codec().equals(codec) && source.stateKey().equals(stateKey);
     }
 
     /** Returns whether a write with {@code codec} stores the unknown data of {@code source}. */

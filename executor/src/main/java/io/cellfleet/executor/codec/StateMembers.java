@@ -19,6 +19,7 @@ import tools.jackson.core.JsonToken;
  */
 public final class StateMembers {
   private final StoredMembers members;
+  private final boolean isMap;
   private final Supplier<List<String>> pathSupplier;
 
   /** The schema paths that stand for the state. There are several if computed names overlap. */
@@ -27,9 +28,14 @@ public final class StateMembers {
   private @Nullable Map<RecordCodec, Map<String, UnknownMember>> unknownMembers;
   private @Nullable Boolean hasOtherClass;
 
-  StateMembers(StoredMembers members, Supplier<List<String>> pathSupplier) {
+  StateMembers(StoredMembers members, boolean isMap, Supplier<List<String>> pathSupplier) {
     this.members = members;
+    this.isMap = isMap;
     this.pathSupplier = pathSupplier;
+  }
+
+  boolean isMap() {
+    return isMap;
   }
 
   /** Classifies the stored member {@code name}, which the record of {@code codec} lacks. */

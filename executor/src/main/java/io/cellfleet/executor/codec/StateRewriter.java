@@ -1,239 +1,284 @@
 package io.cellfleet.executor.codec;
 
 import static com.google.common.base.Preconditions.checkState;
-import static io.cellfleet.executor.codec.UnknownData.findStrictestMember;
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.cellfleet.executor.WorkerThread;
-import io.cellfleet.executor.codec.AmbiguityCheck.Transfer;
+import io.cellfleet.executor.codec.AmbiguityCheck.Change;
+import io.cellfleet.executor.codec.AmbiguityCheck.ChangeKind;
 import io.cellfleet.executor.codec.DecodedValue.RecordSource;
 import io.cellfleet.executor.codec.RecordSources.StateView;
+import io.cellfleet.executor.codec.UnknownData.OwnMembers;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /**
- * Encodes one write of state that involves unknown members.
+ * Encodes one write of state that involves unknown members, and reports its changes to the {@link
+ * AmbiguityCheck}.
  *
  * <p>Invariant: an instance that was decoded at its schema path keeps its own unknown members. Any
  * other gets those of its predecessor, which is the stored record at the same component, map key or
- * element key, unless {@link AmbiguityCheck} refuses that. A member that {@code @Replaces} names
- * causes no refusal. It is dropped if the command has read other records, but not the predecessor.
+ * element key. It gets the abandoned ones only at the end of an unambiguous command.
  */
 final class StateRewriter {
-  private final JsonGenerator generator;
+  private record ByteRange(int startOffset, int endOffset) {}
+
   private final StateView state;
+  private final ByteString key;
   private final AmbiguityCheck check;
 
-  /** See {@link AmbiguityCheck#checkWrite}. */
-  private final Map<Class<?>, @Nullable UnknownMember> newTypes = new HashMap<>();
+  /** The parts of the document that hold inherited abandoned members, in ascending order. */
+  private final List<ByteRange> abandonedRanges = new ArrayList<>();
 
-  private boolean addsRecord;
-  private boolean inheritsReplacedMembers;
+  private int flushedBytes;
 
-  StateRewriter(JsonGenerator generator, StateView state) {
-    this.generator = generator;
+  private StateRewriter(StateView state, ByteString key) {
     this.state = state;
+    this.key = key;
     check = state.getAmbiguityCheck();
   }
 
-  /**
-   * Writes {@code value} as the content of {@code key}.
-   *
-   * @param previous the unknown data of the stored value
-   * @param hasPredecessor whether {@code key} has a stored value
-   * @throws NewerStateException if the write is ambiguous
-   */
-  void writeRoot(
+  /** Encodes {@code value} for {@code key}, whose stored value has the data {@code previous}. */
+  static ByteString encodeValue(
+      StateView state,
       ByteString key,
       TypeCodec codec,
       Object value,
-      @Nullable UnknownData previous,
-      boolean hasPredecessor) {
-    inheritsReplacedMembers = !check.hasReadOnlyOtherKeys(key);
-    writeValue(codec, value, previous, hasPredecessor);
-    check.checkWrite(key, newTypes, addsRecord);
+      @Nullable UnknownData previous) {
+    var rewriter = new StateRewriter(state, key);
+    RecordPosition root = RecordPosition.createRoot(key);
+    return rewriter.removeAbandonedRanges(
+        Json.writeDocument(
+            generator -> rewriter.writeValue(generator, codec, value, previous, root),
+            partBytes -> rewriter.flushedBytes += partBytes,
+            Json.WriteOptions.forStorage(state.getMembers())));
   }
 
-  /** {@code hasPredecessor} is also false if that is not known, since {@code previous} is null. */
+  private ByteString removeAbandonedRanges(ByteString json) {
+    if (abandonedRanges.isEmpty()) {
+      return json;
+    }
+    List<ByteString> parts = new ArrayList<>();
+    int offset = 0;
+    for (ByteRange range : abandonedRanges) {
+      parts.add(json.substring(offset, range.startOffset()));
+      offset = range.endOffset();
+    }
+    parts.add(json.substring(offset));
+    // A concatenation alone would retain the removed bytes.
+    ByteString stored = UnsafeByteOperations.unsafeWrap(ByteString.copyFrom(parts).toByteArray());
+    check.recordEncodings(key, new AmbiguityCheck.Encodings(stored, json));
+    return stored;
+  }
+
   private void writeValue(
-      TypeCodec codec, Object value, @Nullable UnknownData previous, boolean hasPredecessor) {
+      JsonGenerator generator,
+      TypeCodec codec,
+      Object value,
+      @Nullable UnknownData previous,
+      RecordPosition position) {
     WorkerThread.checkCancellation();
-    Class<?> type = codec.findRecordType();
-    if (type == null) {
-      codec.writeValue(generator, value);
-      return;
-    }
     switch (codec) {
-      case ListCodec list ->
-          writeList(
-              list,
-              type,
-              (Collection<?>) value,
-              previous instanceof UnknownData.InList stored ? stored : null);
-      case MapCodec map ->
-          writeMap(
-              map,
-              type,
-              (Map<?, ?>) value,
-              previous instanceof UnknownData.InMap stored ? stored.values() : Map.of());
+      case ListCodec list -> writeList(generator, list, (Collection<?>) value, previous, position);
+      case MapCodec map -> writeMap(generator, map, (Map<?, ?>) value, previous, position);
       case SealedCodec sealed ->
-          writeAlternative(sealed.getAlternative(value), type, value, previous);
-      default -> writeRecord((RecordCodec) codec, type, value, previous, hasPredecessor);
+          writeRecord(generator, sealed.getAlternative(value), value, previous, position);
+      default -> writeRecord(generator, (RecordCodec) codec, value, previous, position);
     }
   }
 
-  /** A stored record of another alternative is no predecessor. */
-  private void writeAlternative(
-      RecordCodec codec, Class<?> type, Object record, @Nullable UnknownData previous) {
-    boolean isSame =
-        previous instanceof UnknownData.InRecord stored && stored.codec().equals(codec);
-    if (previous != null && !isSame) {
-      check.recordRemoval(type, previous.strictestMember());
-    }
-    writeRecord(codec, type, record, isSame ? previous : null, isSame);
-  }
-
+  @SuppressWarnings("ReferenceEquality") // Identical nodes need no comparison.
   private void writeRecord(
+      JsonGenerator generator,
       RecordCodec codec,
-      Class<?> type,
       Object record,
       @Nullable UnknownData previous,
-      boolean hasPredecessor) {
+      RecordPosition position) {
     RecordSource source = state.findSource(record);
     if (source != null && state.isApplicable(source, codec)) {
-      if (previous != null && !UnknownData.hasEqualContent(previous, source.data())) {
-        check.recordRemoval(type, previous.strictestMember());
+      if (previous != source.data()
+          && !(previous != null
+              && position.equals(source.position())
+              && UnknownData.hasEqualContent(previous, source.data()))) {
+        recordRemoval(previous, position);
+        recordChanges(ChangeKind.MOVED, source.data(), position);
       }
-      if (isMoved(source, previous, hasPredecessor)) {
-        UnknownData.forEachEntry(
-            source.data(), entry -> check.recordTransfer(entry.member(), Transfer.MOVED));
-      }
-      writeMembers(codec, record, (UnknownData.InRecord) source.data(), /* keepsReplaced= */ true);
+      writeComponents(generator, codec, record, source.data(), position);
+      writeEntries(generator, source.data().lastEntry(), _ -> true);
+      generator.writeEndObject();
       return;
     }
-    if (source != null && !state.hasSamePath(source, codec)) {
-      String cause = "copies a record to another state or component";
-      check.refuseIfNewer(findStrictestMember(source.data()), cause);
-      check.refuseIfNewer(findStrictestMember(previous), cause);
+    boolean isCopy = source != null && !state.hasSamePath(source, codec);
+    if (source != null && isCopy) {
+      check.recordAmbiguity(
+          source.data().strictestMember(), "copies a record to another state or component");
     }
-    UnknownData.InRecord predecessor =
-        previous instanceof UnknownData.InRecord stored ? stored : null;
-    UnknownMember inherited = newTypes.get(type);
-    for (UnknownData.Entry entry = predecessor == null ? null : predecessor.lastEntry();
-        entry != null;
-        entry = entry.previous()) {
-      inherited = UnknownMember.selectStricter(inherited, entry.member());
-      check.recordTransfer(entry.member(), Transfer.INHERITED);
+    // A stored record of another alternative is no predecessor.
+    if (previous instanceof UnknownData.InRecord stored && stored.codec().equals(codec)) {
+      writeComponents(generator, codec, record, stored, position);
+      check.recordRebuiltInstance(record);
+      writeInheritedMembers(generator, stored, position, isCopy);
+    } else {
+      recordRemoval(previous, position);
+      // With the position of their collection, any number of added elements are one change.
+      RecordPosition parent = requireNonNullElse(position.parent(), position);
+      recordChange(new Change(ChangeKind.ADDED, codec.findRecordType(), parent, OwnMembers.NONE));
+      writeComponents(generator, codec, record, null, position);
     }
-    newTypes.put(type, inherited);
-    addsRecord |= !hasPredecessor;
-    writeMembers(codec, record, predecessor, inheritsReplacedMembers);
+    generator.writeEndObject();
   }
 
-  /** Returns false only if the instance of {@code source} certainly replaces itself. */
-  @SuppressWarnings("ReferenceEquality") // Two records can have equal unknown data.
-  private static boolean isMoved(
-      RecordSource source, @Nullable UnknownData previous, boolean hasPredecessor) {
-    // ElementMatcher gives a decoded list element no other predecessor.
-    return (source.elementIndex() >= 0 && hasPredecessor)
-        ? !UnknownData.hasEqualContent(previous, source.data())
-        : previous != source.data();
+  /** {@code isCopy} is true for an instance that was decoded at another schema path. */
+  private void writeInheritedMembers(
+      JsonGenerator generator,
+      UnknownData.InRecord predecessor,
+      RecordPosition position,
+      boolean isCopy) {
+    OwnMembers members = predecessor.summarizeMembers();
+    recordChange(
+        new Change(ChangeKind.REBUILT, predecessor.codec().findRecordType(), position, members));
+    writeEntries(generator, predecessor.lastEntry(), member -> !member.isAbandoned());
+    // A StoredValue is one record for good, whereas a key can pass to another record.
+    boolean isStoredValue = !state.getMembers().isMap() && position.getOwner().parent() == null;
+    if (!isStoredValue && !check.hasReadUnknownMember(key)) {
+      check.recordAmbiguity(members.newerMember(), "overwrites a record that it has not read");
+    } else if (isCopy || state.hasReadOtherKey(key)) {
+      check.recordAmbiguity(members.newerMember(), "overwrites a record after reading another");
+    } else if (members.hasAbandonedMember()) {
+      // As the object's last members, they can be removed with the comma that precedes them.
+      int startOffset = flushedBytes + generator.streamWriteOutputBuffered();
+      writeEntries(generator, predecessor.lastEntry(), UnknownMember::isAbandoned);
+      abandonedRanges.add(
+          new ByteRange(startOffset, flushedBytes + generator.streamWriteOutputBuffered()));
+    }
   }
 
-  private void writeMembers(
+  /** Starts the object, and writes the members that {@code codec} declares. */
+  private void writeComponents(
+      JsonGenerator generator,
       RecordCodec codec,
       Object record,
       UnknownData.@Nullable InRecord data,
-      boolean keepsReplaced) {
+      RecordPosition position) {
     @Nullable UnknownData[] components = data == null ? null : data.components();
     codec.writeStart(generator);
     for (RecordMember member : codec.getMembers()) {
       UnknownData previous = components == null ? null : components[member.getIndex()];
       Object value = member.startMember(generator, record);
-      if (value != null) {
-        writeValue(member.getCodec(), value, previous, previous != null || !member.isOptional());
-      } else if (previous != null) {
-        check.recordRemoval(
-            requireNonNull(member.getCodec().findRecordType()), previous.strictestMember());
+      if (value == null) {
+        recordRemoval(previous, position);
+      } else if (member.getCodec().findRecordType() == null) {
+        member.getCodec().writeValue(generator, value);
+      } else {
+        writeValue(generator, member.getCodec(), value, previous, position.enterComponent(member));
       }
     }
-    writeEntries(data == null ? null : data.lastEntry(), keepsReplaced);
-    generator.writeEndObject();
   }
 
-  /** Writes the entries in their stored order. */
-  private void writeEntries(UnknownData.@Nullable Entry entry, boolean keepsReplaced) {
+  /** Writes the selected entries in their stored order. */
+  private static void writeEntries(
+      JsonGenerator generator, UnknownData.@Nullable Entry entry, Predicate<UnknownMember> filter) {
     if (entry != null) {
-      writeEntries(entry.previous(), keepsReplaced);
-      if (keepsReplaced || entry.member().kind() != UnknownMember.Kind.REPLACED) {
+      writeEntries(generator, entry.previous(), filter);
+      if (filter.test(entry.member())) {
         Json.writeRawMember(generator, entry.member().name(), entry.json());
       }
     }
   }
 
   private void writeMap(
+      JsonGenerator generator,
       MapCodec codec,
-      Class<?> type,
       Map<?, ?> entries,
-      Map<String, @Nullable UnknownData> previous) {
-    int rebuiltCount = 0;
-    UnknownMember inherited = null;
+      @Nullable UnknownData previous,
+      RecordPosition position) {
+    Map<String, @Nullable UnknownData> stored =
+        previous instanceof UnknownData.InMap map ? map.values() : Map.of();
     generator.writeStartObject();
     for (Map.Entry<?, ?> entry : entries.entrySet()) {
-      String key = (String) entry.getKey();
       Object value = MapCodec.startEntry(generator, entry);
-      writeValue(codec.valueCodec(), value, previous.get(key), previous.containsKey(key));
-      if (previous.containsKey(key) && isNewInstance(value)) {
-        rebuiltCount++;
-        inherited = UnknownMember.selectStricter(inherited, findStrictestMember(previous.get(key)));
-      }
+      String entryKey = (String) entry.getKey();
+      writeValue(
+          generator,
+          codec.valueCodec(),
+          value,
+          stored.get(entryKey),
+          position.enterCollection(entryKey));
     }
     generator.writeEndObject();
-    if (rebuiltCount > 1) {
-      check.checkRebuiltEntries(inherited);
-    }
-    previous.forEach((key, data) -> {
-      if (!entries.containsKey(key)) {
-        check.recordRemoval(type, findStrictestMember(data));
+    stored.forEach((entryKey, data) -> {
+      if (!entries.containsKey(entryKey)) {
+        recordRemoval(data, position);
       }
     });
   }
 
-  private boolean isNewInstance(Object value) {
-    return value instanceof Record && state.findSource(value) == null;
-  }
-
   private void writeList(
-      ListCodec codec, Class<?> type, Collection<?> value, UnknownData.@Nullable InList previous) {
+      JsonGenerator generator,
+      ListCodec codec,
+      Collection<?> value,
+      @Nullable UnknownData previous,
+      RecordPosition position) {
     List<Object> elements = new ArrayList<>(value.size());
     value.forEach(element -> elements.add(ListCodec.checkElement(element)));
     ElementMatcher matcher =
-        previous == null
-            ? null
-            : new ElementMatcher(codec, elements, previous, state, this::refuseAmbiguousElements);
+        previous instanceof UnknownData.InList stored
+            ? new ElementMatcher(codec, elements, stored, state, this::recordAmbiguousElements)
+            : null;
     generator.writeStartArray();
     for (int index = 0; index < elements.size(); index++) {
+      Object element = elements.get(index);
+      // Another write may have another element at this index, so that position equals no other.
+      Object step =
+          matcher != null && matcher.isMatchedByIndex(index)
+              ? new Object()
+              : new RecordPosition.Element(codec, element);
       writeValue(
+          generator,
           codec.elementCodec(),
-          elements.get(index),
+          element,
           matcher == null ? null : matcher.findPredecessorData(index),
-          matcher != null && matcher.hasPredecessor(index));
+          position.enterCollection(step));
     }
     generator.writeEndArray();
     if (matcher != null) {
-      matcher.forEachRemoved(data -> check.recordRemoval(type, findStrictestMember(data)));
+      matcher.forEachRemoved(data -> recordRemoval(data, position));
     }
   }
 
-  /** Returns normally if {@code member} may be dropped. */
-  private void refuseAmbiguousElements(UnknownMember member) {
-    check.refuseIfNewer(
+  /** A command cannot have copied a record that it has not read. */
+  private void recordRemoval(@Nullable UnknownData data, RecordPosition position) {
+    if (data != null && check.hasReadUnknownMember(key)) {
+      recordChanges(ChangeKind.REMOVED, data, position);
+    }
+  }
+
+  private void recordChanges(ChangeKind kind, UnknownData data, RecordPosition position) {
+    UnknownData.forEachRecord(
+        data,
+        record ->
+            recordChange(
+                new Change(
+                    kind, record.codec().findRecordType(), position, record.summarizeMembers())));
+  }
+
+  /** A command that has read no record cannot have copied one. */
+  private void recordChange(Change change) {
+    if (state.hasReadRecord()) {
+      check.recordChange(key, change);
+    }
+  }
+
+  /** Returns normally unless {@code member} belongs to another class of this version. */
+  private void recordAmbiguousElements(UnknownMember member) {
+    check.recordAmbiguity(
         member, "rewrites elements of a List or Set that their keys do not identify");
     checkState(
         member.kind() != UnknownMember.Kind.OTHER_CLASS,

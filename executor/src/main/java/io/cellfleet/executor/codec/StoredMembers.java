@@ -6,7 +6,6 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Primitives;
 import io.cellfleet.core.proto.ApplicationSchema;
-import io.cellfleet.core.proto.RecordedMember;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.SchemaMember;
 import io.cellfleet.core.proto.StoredClass;
@@ -51,12 +50,7 @@ public final class StoredMembers {
       }
     }
     declaredPaths = declared.build();
-    var replaced = ImmutableSet.<String>builder().addAll(schema.getReplacedPathsList());
-    // Releases before 0.3.0 accepted a removal without @Replaces.
-    recorded.getMembersList().stream()
-        .filter(RecordedMember::getRemoved)
-        .forEach(entry -> replaced.add(entry.getMember().getPath()));
-    replacedPaths = replaced.build();
+    replacedPaths = Set.copyOf(schema.getReplacedPathsList());
     widenedPaths = Set.copyOf(recorded.getNonOptionalPathsList());
     for (String path : declaredPaths) {
       if (path.contains(StateDeclaration.WILDCARD) && path.indexOf('.') == path.lastIndexOf('.')) {
@@ -75,6 +69,7 @@ public final class StoredMembers {
   public StateMembers forState(String typeName, String stateName, @Nullable Class<?> keyType) {
     return new StateMembers(
         this,
+        /* isMap= */ keyType != null,
         () ->
             listStatePaths(
                 typeName
@@ -87,7 +82,8 @@ public final class StoredMembers {
 
   /** Returns the members of the argument of an alarm or message. */
   public StateMembers forMethod(String typeName, String storedMethodName) {
-    return new StateMembers(this, () -> List.of(typeName + "." + storedMethodName + "()"));
+    return new StateMembers(
+        this, /* isMap= */ false, () -> List.of(typeName + "." + storedMethodName + "()"));
   }
 
   /** Returns the declared paths that stand for {@code path}, or else {@code path} itself. */

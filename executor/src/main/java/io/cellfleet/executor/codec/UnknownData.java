@@ -11,12 +11,17 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
 /**
- * The unknown members of a stored value, as a tree with the shape of that value. A subtree without
- * an unknown member is null. Owned by the transaction's thread.
+ * The unknown members of a stored value, as a tree with a node for each record in that value and
+ * each collection of records. Owned by the transaction's thread.
  */
 sealed interface UnknownData {
   /** Returns the member of this subtree that restricts a write most. */
-  UnknownMember strictestMember();
+  @Nullable UnknownMember strictestMember();
+
+  /** A summary of one record's unknown members, without those of the records within it. */
+  record OwnMembers(@Nullable UnknownMember newerMember, boolean hasAbandonedMember) {
+    static final OwnMembers NONE = new OwnMembers(null, false);
+  }
 
   /** One stored member, in a linked list with the others of its record. */
   record Entry(UnknownMember member, ByteString json, @Nullable Entry previous) {}
@@ -24,22 +29,32 @@ sealed interface UnknownData {
   /**
    * A record.
    *
-   * @param components by component index; null if no component has unknown data
+   * @param components by component index; null if no component contains a record
    */
   @SuppressWarnings("ArrayRecordComponent") // Instances are compared by hasEqualContent.
   record InRecord(
       RecordCodec codec,
       @Nullable Entry lastEntry,
       @Nullable UnknownData @Nullable [] components,
-      UnknownMember strictestMember)
-      implements UnknownData {}
+      @Nullable UnknownMember strictestMember)
+      implements UnknownData {
+    OwnMembers summarizeMembers() {
+      UnknownMember newerMember = null;
+      boolean hasAbandonedMember = false;
+      for (Entry entry = lastEntry; entry != null; entry = entry.previous()) {
+        newerMember = entry.member().isNewer() ? entry.member() : newerMember;
+        hasAbandonedMember |= entry.member().isAbandoned();
+      }
+      return new OwnMembers(newerMember, hasAbandonedMember);
+    }
+  }
 
   /**
    * A map.
    *
    * @param values has every stored key
    */
-  record InMap(Map<String, @Nullable UnknownData> values, UnknownMember strictestMember)
+  record InMap(Map<String, @Nullable UnknownData> values, @Nullable UnknownMember strictestMember)
       implements UnknownData {}
 
   /**
@@ -52,7 +67,7 @@ sealed interface UnknownData {
       List<@Nullable UnknownData> elements,
       @Nullable List<Object> instances,
       ByteString json,
-      UnknownMember strictestMember)
+      @Nullable UnknownMember strictestMember)
       implements UnknownData {
     /** Returns the stored elements, which it decodes with {@code elementCodec} if necessary. */
     List<Object> decodeElements(TypeCodec elementCodec) {
@@ -81,23 +96,27 @@ sealed interface UnknownData {
   /** Returns the names and values of the unknown members in {@code data}, for comparisons. */
   static List<Object> listContent(@Nullable UnknownData data) {
     List<Object> content = new ArrayList<>();
-    forEachEntry(data, entry -> Collections.addAll(content, entry.member().path(), entry.json()));
+    forEachRecord(
+        data,
+        record -> {
+          for (Entry entry = record.lastEntry(); entry != null; entry = entry.previous()) {
+            Collections.addAll(content, entry.member().path(), entry.json());
+          }
+        });
     return content;
   }
 
-  /** Calls {@code action} with each unknown member in {@code data}, at any depth. */
-  static void forEachEntry(@Nullable UnknownData data, Consumer<Entry> action) {
+  /** Calls {@code action} with each record in {@code data}, at any depth. */
+  static void forEachRecord(@Nullable UnknownData data, Consumer<InRecord> action) {
     switch (data) {
       case null -> {}
-      case InMap map -> map.values().values().forEach(value -> forEachEntry(value, action));
-      case InList list -> list.elements().forEach(element -> forEachEntry(element, action));
+      case InMap map -> map.values().values().forEach(value -> forEachRecord(value, action));
+      case InList list -> list.elements().forEach(element -> forEachRecord(element, action));
       case InRecord record -> {
-        for (Entry entry = record.lastEntry(); entry != null; entry = entry.previous()) {
-          action.accept(entry);
-        }
+        action.accept(record);
         if (record.components() != null) {
           for (UnknownData component : record.components()) {
-            forEachEntry(component, action);
+            forEachRecord(component, action);
           }
         }
       }

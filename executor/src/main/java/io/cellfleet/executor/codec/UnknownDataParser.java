@@ -24,7 +24,7 @@ final class UnknownDataParser {
   interface RecordListener {
     /** {@code elementIndex} is the record's index in its stored list, or -1. */
     void acceptRecord(
-        Object instance, RecordCodec codec, @Nullable UnknownData data, int elementIndex);
+        Object instance, UnknownData.InRecord data, RecordPosition position, int elementIndex);
   }
 
   private final JsonParser parser;
@@ -43,33 +43,38 @@ final class UnknownDataParser {
 
   /** Parses {@code json}, which the command need not have decoded. */
   static @Nullable UnknownData parseValue(TypeCodec codec, ByteString json, StateMembers members) {
-    return parseDecodedValue(codec, json, members, List.of(), (_, _, _, _) -> {});
+    return parseDecodedValue(ByteString.EMPTY, codec, json, members, List.of(), (_, _, _, _) -> {});
   }
 
   /**
-   * Parses {@code json}, from which {@code codec} has constructed the records {@code instances}.
+   * Parses the {@code json} of {@code key}, from which {@code codec} has constructed the records
+   * {@code instances}.
    */
   static @Nullable UnknownData parseDecodedValue(
+      ByteString key,
       TypeCodec codec,
       ByteString json,
       StateMembers members,
       List<Object> instances,
       RecordListener listener) {
     try (JsonParser parser = Json.openStreamParser(json)) {
-      return new UnknownDataParser(parser, members, instances, listener).parseNested(codec, -1);
+      return new UnknownDataParser(parser, members, instances, listener)
+          .parseNested(codec, RecordPosition.createRoot(key), -1);
     }
   }
 
-  private @Nullable UnknownData parseNested(@Nullable TypeCodec codec, int elementIndex) {
+  private @Nullable UnknownData parseNested(
+      @Nullable TypeCodec codec, RecordPosition position, int elementIndex) {
     WorkerThread.checkCancellation();
     boolean isObject = parser.isExpectedStartObjectToken();
     return switch (codec) {
-      case RecordCodec record when isObject -> parseRecord(record, elementIndex);
-      case SealedCodec sealed -> parseNested(sealed.findAlternative(parser), elementIndex);
-      case MapCodec map when isObject && map.findRecordType() != null -> parseMap(map);
+      case RecordCodec record when isObject -> parseRecord(record, position, elementIndex);
+      case SealedCodec sealed ->
+          parseNested(sealed.findAlternative(parser), position, elementIndex);
+      case MapCodec map when isObject && map.findRecordType() != null -> parseMap(map, position);
       case ListCodec list
           when parser.isExpectedStartArrayToken() && list.findRecordType() != null ->
-          parseList(list);
+          parseList(list, position);
       case null, default -> {
         parser.skipChildren();
         yield null;
@@ -77,7 +82,7 @@ final class UnknownDataParser {
     };
   }
 
-  private @Nullable UnknownData parseRecord(RecordCodec codec, int elementIndex) {
+  private UnknownData parseRecord(RecordCodec codec, RecordPosition position, int elementIndex) {
     UnknownData.Entry lastEntry = null;
     @Nullable UnknownData[] components = null;
     UnknownMember strictest = null;
@@ -94,7 +99,11 @@ final class UnknownDataParser {
         strictest = selectStricter(strictest, unknown);
         continue;
       }
-      UnknownData component = parseNested(member.getCodec(), -1);
+      if (member.getCodec().findRecordType() == null) {
+        parser.skipChildren();
+        continue;
+      }
+      UnknownData component = parseNested(member.getCodec(), position.enterComponent(member), -1);
       if (component != null) {
         if (components == null) {
           components = new UnknownData[codec.getMembers().size()];
@@ -103,45 +112,51 @@ final class UnknownDataParser {
         strictest = selectStricter(strictest, component.strictestMember());
       }
     }
-    UnknownData data =
-        strictest == null
-            ? null
-            : new UnknownData.InRecord(codec, lastEntry, components, strictest);
+    var data = new UnknownData.InRecord(codec, lastEntry, components, strictest);
     if (!instances.isEmpty()) {
-      listener.acceptRecord(instances.get(recordCount++), codec, data, elementIndex);
+      listener.acceptRecord(instances.get(recordCount++), data, position, elementIndex);
     }
     return data;
   }
 
-  private @Nullable UnknownData parseMap(MapCodec codec) {
+  private UnknownData parseMap(MapCodec codec, RecordPosition position) {
     Map<String, @Nullable UnknownData> values = new LinkedHashMap<>();
     UnknownMember strictest = null;
     for (String key = parser.nextName(); key != null; key = parser.nextName()) {
       parser.nextToken();
-      UnknownData value = parseNested(codec.valueCodec(), -1);
+      UnknownData value =
+          parseNested(
+              codec.valueCodec(),
+              instances.isEmpty() ? position : position.enterCollection(key),
+              -1);
       values.put(key, value);
       strictest = selectStricter(strictest, findStrictestMember(value));
     }
-    return strictest == null ? null : new UnknownData.InMap(values, strictest);
+    return new UnknownData.InMap(values, strictest);
   }
 
-  private @Nullable UnknownData parseList(ListCodec codec) {
+  private UnknownData parseList(ListCodec codec, RecordPosition position) {
     int startOffset = Json.getTokenOffset(parser);
     List<@Nullable UnknownData> elements = new ArrayList<>();
     List<Object> elementInstances = instances.isEmpty() ? null : new ArrayList<>();
     UnknownMember strictest = null;
     while (parser.nextToken() != JsonToken.END_ARRAY) {
-      UnknownData element = parseNested(codec.elementCodec(), elements.size());
+      // Only instances need their positions.
+      var step = instances.isEmpty() ? null : new RecordPosition.Element(codec, null);
+      UnknownData element =
+          parseNested(
+              codec.elementCodec(),
+              step == null ? position : position.enterCollection(step),
+              elements.size());
       elements.add(element);
       strictest = selectStricter(strictest, findStrictestMember(element));
-      if (elementInstances != null) {
+      if (elementInstances != null && step != null) {
         // In a stored list, an element that contains records is itself one, and is completed last.
         elementInstances.add(instances.get(recordCount - 1));
+        step.setInstance(elementInstances.getLast());
       }
     }
-    return strictest == null
-        ? null
-        : new UnknownData.InList(
-            elements, elementInstances, Json.sliceFrom(parser, startOffset), strictest);
+    return new UnknownData.InList(
+        elements, elementInstances, Json.sliceFrom(parser, startOffset), strictest);
   }
 }

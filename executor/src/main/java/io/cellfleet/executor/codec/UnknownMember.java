@@ -24,6 +24,10 @@ record UnknownMember(String name, String path, Kind kind) {
     return kind == Kind.NEWER;
   }
 
+  boolean isAbandoned() {
+    return kind == Kind.REPLACED;
+  }
+
   /** Returns the member with the higher {@link Kind}, or {@code first} if they are equal. */
   static @Nullable UnknownMember selectStricter(
       @Nullable UnknownMember first, @Nullable UnknownMember second) {

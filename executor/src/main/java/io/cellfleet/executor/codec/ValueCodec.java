@@ -127,8 +127,6 @@ public final class ValueCodec<T> {
 
   /**
    * Encodes {@code value} for the {@code key} of {@code state}, which holds {@code previousJson}.
-   *
-   * @throws NewerStateException if the write could lose or misplace a member of a newer version
    */
   public ByteString encodeState(
       ByteString key, Object value, @Nullable ByteString previousJson, StateView state) {
@@ -136,16 +134,12 @@ public final class ValueCodec<T> {
     state.recordWrite();
     boolean hasRecord = codec.findRecordType() != null;
     UnknownData previous =
-        hasRecord && previousJson != null ? state.findUnknownData(codec, previousJson) : null;
+        hasRecord && previousJson != null ? state.findUnknownData(key, codec, previousJson) : null;
+    if (previous != null || (hasRecord && state.hasDecodedUnknownMember())) {
+      return StateRewriter.encodeValue(state, key, codec, typedValue, previous);
+    }
     return Json.writeDocument(
-        generator -> {
-          if (previous != null || (hasRecord && state.hasDecodedUnknownMember())) {
-            new StateRewriter(generator, state)
-                .writeRoot(key, codec, typedValue, previous, previousJson != null);
-          } else {
-            codec.writeValue(generator, typedValue);
-          }
-        },
+        generator -> codec.writeValue(generator, typedValue),
         _ -> {},
         Json.WriteOptions.forStorage(state.getMembers()));
   }
@@ -192,7 +186,7 @@ public final class ValueCodec<T> {
     if (!isTracked(state)) {
       return decodeValue(json, stateName);
     }
-    DecodedValue decoding = state.startDecoding(codec, json);
+    DecodedValue decoding = state.startDecoding(key, codec, json);
     T value = readValue(json, stateName, decoding);
     state.finishDecoding(key, decoding);
     return value;

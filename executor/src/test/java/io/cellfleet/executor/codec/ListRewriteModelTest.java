@@ -117,6 +117,7 @@ class ListRewriteModelTest {
         }
       }
       json = OLD_CODEC.encodeState(KEY, new OldLines(lines), json, state);
+      state.getAmbiguityCheck().finishCommand((_, _) -> {});
     } catch (NewerStateException _) {
       return false;
     }

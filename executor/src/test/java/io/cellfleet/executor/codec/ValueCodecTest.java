@@ -123,10 +123,6 @@ class ValueCodecTest {
         .isEqualTo(
             "{'first':{'quantity':2,'x':1},'lines':[{'quantity':2,'x':3},{'quantity':3}],"
                 + "'linesBySku':{'b':{'quantity':2,'x':5}}}");
-    assertThatThrownBy(
-            () -> encodeValue(new OldOrder(line, List.of(line, line), Map.of()), previous))
-        .isInstanceOf(NewerStateException.class)
-        .hasMessageContaining(".lines.x");
   }
 
   @Test
