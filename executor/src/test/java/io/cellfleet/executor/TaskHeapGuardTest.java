@@ -47,7 +47,7 @@ class TaskHeapGuardTest {
         arrays.add(new byte[arrayBytes]);
         WorkerThread.checkCancellation();
       }
-      return "finished";
+      return arrays.isEmpty() ? "empty" : "finished";
     } catch (OutOfMemoryError error) {
       arrays.clear();
       return error.toString();
