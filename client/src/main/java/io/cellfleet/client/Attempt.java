@@ -16,4 +16,14 @@ public record Attempt(
     long nowNanos = System.nanoTime();
     return new Attempt(endpoint, nowNanos, nowNanos, outcome);
   }
+
+  /** Returns this attempt as a lost connection, because no node has sent its {@code response}. */
+  Attempt discardResponse(Outcome.Response response) {
+    var failure =
+        new Outcome.Failure(
+            Outcome.FailureKind.CONNECTION_LOST,
+            "a response with status=%d has no Cell-Version, so no node sent it"
+                .formatted(response.status()));
+    return new Attempt(endpoint, startNanos, endNanos, failure);
+  }
 }

@@ -177,12 +177,7 @@ final class Call {
             ? response.version() < 0
             : isDiscovered && !response.isFromNode())
         && request.isMethodCall()) {
-      var failure =
-          new Failure(
-              FailureKind.CONNECTION_LOST,
-              "a response with status=%d has no Cell-Version, so no node sent it"
-                  .formatted(response.status()));
-      return new Attempt(attempt.endpoint(), attempt.startNanos(), attempt.endNanos(), failure);
+      return attempt.discardResponse(response);
     }
     return attempt;
   }

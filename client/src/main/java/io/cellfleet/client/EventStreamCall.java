@@ -125,6 +125,7 @@ final class EventStreamCall {
     private final InetSocketAddress endpoint;
     private final long startNanos = System.nanoTime();
     private final EventStreamDecoder decoder = new EventStreamDecoder(this::handleEvent);
+    private final boolean isDiscovered = selector.isEndpointDiscovered();
     private boolean hasResult;
     private boolean hasEnded;
 
@@ -134,12 +135,7 @@ final class EventStreamCall {
 
     void connect() {
       var transmission =
-          new Transmission(
-              endpoint,
-              selector.isEndpointDiscovered(),
-              request,
-              selector.getHeaders(),
-              Optional::empty);
+          new Transmission(endpoint, isDiscovered, request, selector.getHeaders(), Optional::empty);
       ChannelFuture connection = pools.openUnpooledChannel(endpoint, decoder);
       channel = connection.channel();
       connection.addListener(ignored -> {
@@ -154,7 +150,15 @@ final class EventStreamCall {
       });
     }
 
-    private void handleResponse(Attempt attempt) {
+    private void handleResponse(Attempt received) {
+      // An unrelated server may have taken a node's address. A stream's head has no Cell-Version.
+      Attempt attempt =
+          received.outcome() instanceof Response refusal
+                  && refusal.status() != 200
+                  && isDiscovered
+                  && !refusal.isFromNode()
+              ? received.discardResponse(refusal)
+              : received;
       selector.recordAttempt(attempt);
       if (decoder.isStreaming() && channel != null) {
         // In a later task, because the decoder passes on the last bytes after the close.

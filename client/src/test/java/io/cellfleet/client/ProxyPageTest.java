@@ -1,6 +1,7 @@
 package io.cellfleet.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import java.net.InetAddress;
@@ -38,6 +39,24 @@ class ProxyPageTest {
           .isEqualTo(1);
     } finally {
       proxy.stop(0);
+    }
+  }
+
+  @Test
+  void retriesSubscriptionAfterPageOfServerAtFormerAddressOfNode() throws Exception {
+    try (var seed = new FakeNode();
+        var former = new FakeNode();
+        FleetClient client = FleetClient.builder(seed.getUrl()).build()) {
+      seed.setRoutes(former.formatRoute("a", "s"));
+      former.setRoutes(former.formatRoute("a", "s"));
+      FakeNode.sendQueriesUntil(client, () -> !former.requests.isEmpty());
+      seed.setResponses(FakeNode.Response.createProblem(400, "answer_of_node"));
+      former.replaceWithWebServer(new FakeNode.Response(404, "<h1>Not Found</h1>"));
+
+      try (var subscription =
+          client.getCell("counter", "a").subscribeToQuery("getTotal", Map.of(), Map.class)) {
+        assertThatThrownBy(subscription::awaitEvent).hasMessageContaining("answer_of_node");
+      }
     }
   }
 }
