@@ -37,6 +37,7 @@ class TaskHeapGuardTest {
     ChildJvm.writeResult(Path.of(arguments[0]), attempt.get());
   }
 
+  @SuppressWarnings("ModifiedButNotUsed") // The list only retains the arrays.
   private static String allocateArrays(int arrayBytes, boolean retains) {
     List<byte[]> arrays = new ArrayList<>();
     try {
