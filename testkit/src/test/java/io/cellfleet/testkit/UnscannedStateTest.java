@@ -12,11 +12,9 @@ import io.cellfleet.api.Replaces;
 import io.cellfleet.api.State;
 import io.cellfleet.api.StoredAs;
 import io.cellfleet.api.StoredMap;
-import io.cellfleet.executor.codec.NewerStateException;
 import java.lang.reflect.InvocationTargetException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** State that only reflection opens is recorded at its first open, and checked from then on. */
 @SuppressWarnings({"SameNameButDifferent", "UnusedVariable"}) // Versions of reflected records.
@@ -123,6 +121,16 @@ class UnscannedStateTest {
     record Balance(long cents, long tax) {}
 
     Replacing(CellContext context) {
+      super(context);
+    }
+  }
+
+  @Cell("account")
+  @Replaces("account.balance[Long]<Shortened>.fee")
+  public static final class Shortening extends Account {
+    record Shortened(long cents) {}
+
+    Shortening(CellContext context) {
       super(context);
     }
   }
@@ -299,18 +307,24 @@ class UnscannedStateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "KI-4: A field that was removed without @Replaces counts as newer",
-      withExceptions = NewerStateException.class)
-  void copiesRecordWhoseFieldWasRemovedWithoutReplaces() {
+  void refusesRemovalOfFieldWithoutReplaces() {
     original.setAmount("balance", "Balance");
     fleet.deployVersion(Changed.class);
 
-    fleet
-        .getCell(Changed.class, "alice")
-        .callMethod(Changed::copyAmount, new Access("balance", "Shortened", 0));
+    assertThatThrownBy(() -> changed.getAmount("balance", "Shortened"))
+        .hasMessageContaining("@Replaces(\"account.balance[Long]<Shortened>.fee\")");
+  }
 
-    assertThat(changed.getAmount("balance", "Shortened")).isEqualTo(500);
+  @Test
+  void copiesRecordWhoseFieldWasRemovedAsTheRefusalAdvises() {
+    original.setAmount("balance", "Balance");
+    fleet.deployVersion(Shortening.class);
+
+    TestCell<Shortening> account = fleet.getCell(Shortening.class, "alice");
+    var access = new Access("balance", "Shortened", 0);
+    account.callMethod(Shortening::copyAmount, access);
+
+    assertThat(account.callMethod(Shortening::getAmount, access).amount()).isEqualTo(500);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.SchemaMember;
 import io.cellfleet.core.proto.StoredClass;
+import io.cellfleet.core.storage.schema.ClassHistory;
 import io.cellfleet.executor.schema.StateDeclaration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,7 +51,7 @@ public final class StoredMembers {
       }
     }
     declaredPaths = declared.build();
-    replacedPaths = Set.copyOf(schema.getReplacedPathsList());
+    replacedPaths = Set.copyOf(ClassHistory.listAbandonedPaths(recorded, schema));
     widenedPaths = Set.copyOf(recorded.getNonOptionalPathsList());
     for (String path : declaredPaths) {
       if (path.contains(StateDeclaration.WILDCARD) && path.indexOf('.') == path.lastIndexOf('.')) {

@@ -1,6 +1,7 @@
 package io.cellfleet.core.storage.schema;
 
 import static io.cellfleet.core.storage.schema.SchemaPaths.getSimpleName;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
@@ -8,6 +9,8 @@ import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.SchemaMember;
 import io.cellfleet.core.proto.StoredClass;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -91,6 +94,22 @@ final class ClassComparison {
             .flatMap(recorded -> new LayoutComparison(recorded, declared).listProblems().stream())
             .toList();
     return problems.isEmpty() && namesakes.isEmpty() ? listAdditionProblems(declared) : problems;
+  }
+
+  /**
+   * Describes the members that an unscanned class of an earlier version has, and that no class of
+   * this version declares. {@link SchemaComparison} finds those of scanned classes.
+   */
+  Stream<String> listUnscannedRemovals(StoredClass declared, Predicate<String> isEarlierVersion) {
+    Set<String> declaredPaths =
+        declaredByPath.get(declared.getPath()).stream()
+            .flatMap(entry -> entry.getMembersList().stream())
+            .map(SchemaMember::getPath)
+            .collect(toSet());
+    return listPredecessors(declared).stream()
+        .filter(ClassHistory::isUnscanned)
+        .filter(recorded -> isEarlierVersion.test(recorded.getAppVersion()))
+        .flatMap(recorded -> new LayoutComparison(recorded, declared).listRemovals(declaredPaths));
   }
 
   /** A component that a layout in {@code predecessors} has made {@code Optional} may be removed. */

@@ -9,9 +9,11 @@ import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.StoredClass;
 import io.cellfleet.core.spi.AcceptedSchema;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Checks and records the layout of each class with which a state or argument is read, as pure
@@ -45,6 +47,25 @@ public final class ClassHistory {
             !scanned.contains(entry)
                 && !schema.getReplacedPathsList().contains(SchemaPaths.formatClassPath(entry)))
         .toList();
+  }
+
+  /**
+   * Returns the paths of the members that {@code schema} abandons: directly, through a class that
+   * lacks them, or with a recorded class that has them.
+   */
+  public static Set<String> listAbandonedPaths(RecordedSchema recorded, ApplicationSchema schema) {
+    Set<String> replaced = Set.copyOf(schema.getReplacedPathsList());
+    Set<String> paths = new HashSet<>(replaced);
+    for (StoredClass entry : Iterables.concat(recorded.getClassesList(), schema.getClassesList())) {
+      String classPath = SchemaPaths.formatClassPath(entry);
+      if (replaced.contains(classPath)) {
+        entry.getMembersList().forEach(member -> paths.add(entry.getPath() + member.getPath()));
+      }
+      replaced.stream()
+          .filter(path -> path.startsWith(classPath + "."))
+          .forEach(path -> paths.add(entry.getPath() + path.substring(classPath.length())));
+    }
+    return paths;
   }
 
   /**
@@ -107,7 +128,7 @@ public final class ClassHistory {
     var comparison = new ClassComparison(recorded.getClassesList(), declared);
     List<StoredClass> added = comparison.listUnrecordedClasses().stream().filter(isOpened).toList();
     if (!schema.getUnchecked()) {
-      checkClasses(comparison, added);
+      checkClasses(recorded, schema, comparison, added);
     }
     return new AcceptedSchema(
         declared, addClasses(recorded, comparison, added, recorded.getClassesList()));
@@ -140,7 +161,10 @@ public final class ClassHistory {
             .toList();
     if (!ranOnEarlierRelease && !schema.getUnchecked()) {
       checkClasses(
-          comparison, added.stream().filter(entry -> newClasses || isUnscanned(entry)).toList());
+          recorded,
+          schema,
+          comparison,
+          added.stream().filter(entry -> newClasses || isUnscanned(entry)).toList());
     }
     if (!newClasses && added.isEmpty()) {
       return recorded;
@@ -185,10 +209,21 @@ public final class ClassHistory {
     return entry.getOrigin() == StoredClass.Origin.FIRST_OPEN;
   }
 
-  private static void checkClasses(ClassComparison comparison, List<StoredClass> declared) {
+  private static void checkClasses(
+      RecordedSchema recorded,
+      ApplicationSchema schema,
+      ClassComparison comparison,
+      List<StoredClass> declared) {
+    Predicate<String> isEarlierVersion =
+        recorded.getStartedVersionsCount() > 0 && NameHistory.checksNames(recorded, schema)
+            ? NameHistory.createEarlierVersionMatcher(recorded, schema)
+            : _ -> false;
     List<String> problems =
         declared.stream()
-            .flatMap(entry -> comparison.listProblems(entry).stream())
+            .flatMap(entry ->
+                Stream.concat(
+                    comparison.listProblems(entry).stream(),
+                    comparison.listUnscannedRemovals(entry, isEarlierVersion)))
             .distinct()
             .toList();
     if (!problems.isEmpty()) {

@@ -34,13 +34,7 @@ final class LayoutComparison {
 
   /** Describes each difference that would lose or misread data, and its remedy. */
   List<String> listProblems() {
-    List<String> problems = new ArrayList<>();
-    for (SchemaMember member : earlier.getMembersList()) {
-      if (isMissingIn(laterMembers, member)
-          && !later.getReplacedPathsList().contains(member.getPath())) {
-        problems.add(describeRemoval(member));
-      }
-    }
+    List<String> problems = new ArrayList<>(listRemovals(Set.of()).toList());
     problems.addAll(listReorderings());
     // SchemaComparison checks the types of directly scanned classes. It also checks their required
     // components, except under a computed name, where each class may have states of its own.
@@ -54,6 +48,16 @@ final class LayoutComparison {
       problems.addAll(listRequiredChanges());
     }
     return problems;
+  }
+
+  /** Describes the members that {@code later} lacks, apart from those in {@code retainedPaths}. */
+  Stream<String> listRemovals(Set<String> retainedPaths) {
+    return earlier.getMembersList().stream()
+        .filter(member ->
+            isMissingIn(laterMembers, member)
+                && !retainedPaths.contains(member.getPath())
+                && !later.getReplacedPathsList().contains(member.getPath()))
+        .map(this::describeRemoval);
   }
 
   /**

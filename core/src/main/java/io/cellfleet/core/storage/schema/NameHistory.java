@@ -119,10 +119,9 @@ final class NameHistory {
         && SchemaPaths.isUnknownName(SchemaPaths.getStateName(entry.getPath()));
   }
 
-  /** Describes the names that earlier versions have opened, and that this one may have changed. */
-  private static List<String> listUndeclaredNames(
+  /** Matches each label but that of {@code schema} and those that first started after it. */
+  static Predicate<String> createEarlierVersionMatcher(
       RecordedSchema recorded, ApplicationSchema schema) {
-    // A rollback need not declare what the later versions have opened.
     Set<String> laterVersions =
         findVersion(recorded, schema).isEmpty()
             ? Set.of()
@@ -130,6 +129,14 @@ final class NameHistory {
                 .map(StartedVersion::getAppVersion)
                 .takeWhile(version -> !version.equals(schema.getAppVersion()))
                 .collect(Collectors.toSet());
+    return version -> !version.equals(schema.getAppVersion()) && !laterVersions.contains(version);
+  }
+
+  /** Describes the names that earlier versions have opened, and that this one may have changed. */
+  private static List<String> listUndeclaredNames(
+      RecordedSchema recorded, ApplicationSchema schema) {
+    // A rollback need not declare what the later versions have opened.
+    Predicate<String> isEarlier = createEarlierVersionMatcher(recorded, schema);
     Predicate<String> mayCompute =
         createAnyMatcher(
             schema.getClassesList().stream()
@@ -138,8 +145,7 @@ final class NameHistory {
     Predicate<String> isDeclared = createDeclarationMatcher(schema);
     return recorded.getOpenedNamesList().stream()
         .filter(name ->
-            !name.getAppVersion().equals(schema.getAppVersion())
-                && !laterVersions.contains(name.getAppVersion())
+            isEarlier.test(name.getAppVersion())
                 && mayCompute.test(name.getPath())
                 && !isDeclared.test(name.getPath()))
         .map(NameHistory::describeUndeclaredName)
