@@ -126,10 +126,12 @@ public final class RestoreCommand implements Runnable {
         selection.isUnrestricted() && !all && !deleteNewer && !dryRun,
         "--abort ends the whole unfinished restore, and takes no cells, --delete-newer or --dry-run");
     RestoreClient client = createClient();
-    Optional<RestoreRecord> aborted =
-        new RestoreRecordWriter(client, new SecureRandom())
-            .abortRestore(allowExternalEffects)
-            .join();
+    var records = new RestoreRecordWriter(client, new SecureRandom());
+    Optional<RestoreRecord> aborted = records.abortRestore(allowExternalEffects).join();
+    // A deleted record may have belonged to a restore that had replaced some cells.
+    if (allowExternalEffects && records.recreateRecord(client.readDateSeconds()).join()) {
+      output.printProgress("The fleet had no record of a restore. Any remaining locks are void.");
+    }
     // Without an unfinished restore, this run may repeat an abort that was interrupted in its wait.
     if (aborted.map(RestoreRecord::getReplacing).orElse(allowExternalEffects)) {
       client.awaitEarlierDeadlines(client.readDateSeconds());

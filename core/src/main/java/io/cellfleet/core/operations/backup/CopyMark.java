@@ -58,6 +58,11 @@ final class CopyMark {
     return !value.getIncompleteCopy();
   }
 
+  /** Returns whether an interrupted backup may still delete {@code key}. */
+  boolean mayBeDeleted(String key) {
+    return foreignDeletions.contains(hashKey(key));
+  }
+
   /** Marks an empty prefix as incomplete. */
   CompletableFuture<Void> createMark() {
     value = BackupRequest.newBuilder().setIncompleteCopy(true).build();
@@ -87,7 +92,7 @@ final class CopyMark {
   CompletableFuture<Void> beginReplacement(
       Collection<String> requiredKeys, Collection<String> deletedKeys) {
     for (String key : requiredKeys) {
-      if (foreignDeletions.contains(hashKey(key))) {
+      if (mayBeDeleted(key)) {
         throw new BackupException(
             ("This copy needs key=%s, which an interrupted backup of another time may still delete"
                     + " in the target prefix. Choose another prefix, or end that process and delete"

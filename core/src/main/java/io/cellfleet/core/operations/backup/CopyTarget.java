@@ -97,6 +97,11 @@ final class CopyTarget {
     return fileKeys.contains(key);
   }
 
+  /** Returns whether the copy must have the content of the file {@code key} under another key. */
+  boolean mayBeDeleted(String key) {
+    return mark.mayBeDeleted(key);
+  }
+
   void addFile(String key) {
     fileKeys.add(key);
   }

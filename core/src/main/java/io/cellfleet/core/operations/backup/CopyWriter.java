@@ -207,11 +207,17 @@ final class CopyWriter {
             });
   }
 
-  /** No node purges a backup, so every deletion is purged here, whatever its date. */
+  /**
+   * No node purges a backup, so every deletion is purged here, whatever its date. The rewrite also
+   * gives new keys to the layers that an interrupted backup may still delete.
+   */
   private CompletableFuture<Map<String, List<Layer>>> purgeLayers(
       OwnershipRecord.Builder record, List<Layer> inputs) {
     Purge purge = Purge.select(record, Long.MAX_VALUE);
-    if (!purge.coversAllCells() && purge.hashes().isEmpty()) {
+    boolean rewritesAll =
+        purge.coversAllCells()
+            || inputs.stream().anyMatch(layer -> target.mayBeDeleted(layer.getKey()));
+    if (!rewritesAll && purge.hashes().isEmpty()) {
       return completedFuture(Map.of());
     }
     var rewriter =
@@ -227,7 +233,7 @@ final class CopyWriter {
     return rewriteLimiter.submit(
         Math.min(Layers.sumBytes(inputs), layers.getMaxFileBytes()),
         () ->
-            purge.coversAllCells()
+            rewritesAll
                 ? rewriter.mergeLayers(inputs, hashes, writers)
                 : rewriter.purgeCells(inputs, hashes, purge.hashes(), writers));
   }

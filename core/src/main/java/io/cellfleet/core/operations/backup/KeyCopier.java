@@ -11,6 +11,7 @@ import io.cellfleet.core.proto.StoredKeys;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.keyfile.KeyFileStore;
 import io.cellfleet.core.storage.keyfile.KeyRetention;
+import io.cellfleet.core.storage.keyfile.RunWriter;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.settings.SettingsStore;
 import java.util.HashSet;
@@ -18,8 +19,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** Copies the idempotency keys of a cut. Key files keep their names and their bytes. */
+/**
+ * Copies the idempotency keys of a cut. Key files keep their names and their bytes, unless an
+ * interrupted backup may still delete them.
+ */
 final class KeyCopier {
   private static final Priority PRIORITY = Priority.RESTORE;
 
@@ -49,10 +54,10 @@ final class KeyCopier {
     // The copy's owners apply the retention of its settings, which is at most this.
     var retention =
         new KeyRetention(SettingsStore.MAX_KEY_RETENTION.toSeconds(), /* pastDateSeconds= */ 0);
-    return Futures.runAll(listFiles(keys.getRunsList()), this::copyFile)
-        .thenCompose(_ ->
+    return Futures.flatMapAll(keys.getRunsList(), run -> copyRun(run, shard))
+        .thenCompose(runs ->
             targetFiles.addEntries(
-                keys,
+                keys.toBuilder().clearRuns().addAllRuns(runs).build(),
                 laterEntries,
                 shard,
                 retention,
@@ -64,6 +69,35 @@ final class KeyCopier {
               .ifPresent(run ->
                   run.run().getFilesList().forEach(file -> writeListener.accept(file.getKey())));
           return addition.keys();
+        });
+  }
+
+  private CompletableFuture<List<LayerRun>> copyRun(LayerRun run, ShardId shard) {
+    return run.getFilesList().stream()
+            .anyMatch(file -> fileCopier.target().mayBeDeleted(file.getKey()))
+        ? rewriteRun(run, shard)
+        : Futures.runAll(run.getFilesList(), this::copyFile).thenApply(_ -> List.of(run));
+  }
+
+  /** Writes the entries of {@code shard} in {@code run} to new files. Omits an empty run. */
+  private CompletableFuture<List<LayerRun>> rewriteRun(LayerRun run, ShardId shard) {
+    var retention =
+        new KeyRetention(
+            run.getExpiryDateSeconds() - run.getNewestDateSeconds(), /* pastDateSeconds= */ 0);
+    RunWriter writer =
+        targetFiles.createWriter(
+            run.getOldestDateSeconds(), run.getNewestDateSeconds(), retention, PRIORITY);
+    CompletableFuture<Void> written = completedFuture(null);
+    for (LayerFile file : run.getFilesList()) {
+      Supplier<CompletableFuture<Void>> rewrite =
+          () -> sourceFiles.readEntries(file, shard, PRIORITY).thenCompose(writer::appendEntries);
+      written = written.thenCompose(_ -> fileCopier.limiter().runStep(countBytes(file), rewrite));
+    }
+    return written
+        .thenCompose(_ -> writer.finishRun())
+        .thenApply(result -> {
+          result.run().getFilesList().forEach(file -> writeListener.accept(file.getKey()));
+          return result.run().getFilesCount() == 0 ? List.of() : List.of(result.run());
         });
   }
 

@@ -60,6 +60,20 @@ public final class RestoreRecordWriter {
   }
 
   /**
+   * If the fleet has no record, writes one that ends every restore up to {@code number}, and
+   * returns true. Without it, the locks that remain from before the deletion of a damaged record
+   * would stay.
+   */
+  public CompletableFuture<Boolean> recreateRecord(long number) {
+    return target
+        .readRecord()
+        .thenCompose(current ->
+            current.getWriteId() != 0
+                ? completedFuture(false)
+                : writeEnd(current.toBuilder().setNumber(number).build()).thenApply(_ -> true));
+  }
+
+  /**
    * Begins a restore, or takes over the unfinished one. Its locks then stay valid, and so does the
    * fact that it may have replaced cells.
    */

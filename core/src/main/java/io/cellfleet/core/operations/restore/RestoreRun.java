@@ -1,5 +1,6 @@
 package io.cellfleet.core.operations.restore;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -7,6 +8,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.RestorePhase;
@@ -74,7 +76,7 @@ public record RestoreRun(
           return locker
               .lockSelectedCells()
               .thenApply(_ -> checkLockedCells(locker))
-              .exceptionallyCompose(this::abortUnlessReplacing)
+              .exceptionallyCompose(failure -> abortUnlessReplacing(failure, locker))
               .thenCompose(cancellations ->
                   records.beginReplacing().thenCompose(_ -> replaceCells(locker, cancellations)))
               .thenCompose(_ -> records.endRestore())
@@ -118,10 +120,22 @@ public record RestoreRun(
     }
   }
 
-  private <T> CompletableFuture<T> abortUnlessReplacing(Throwable failure) {
-    return records.getRecord().getReplacing()
-        ? failedFuture(failure)
-        : records.endRestore().handle((_, _) -> null).thenCompose(_ -> failedFuture(failure));
+  /**
+   * A refusal also unlocks the cells, so that none depends on the record. After another failure,
+   * the fleet may not answer, and the owners remove the locks.
+   */
+  private <T> CompletableFuture<T> abortUnlessReplacing(Throwable failure, CellLocker locker) {
+    if (records.getRecord().getReplacing()) {
+      return failedFuture(failure);
+    }
+    return records
+        .endRestore()
+        .thenCompose(_ ->
+            Futures.unwrapFailure(failure) instanceof RestoreException
+                ? unlockCells(locker.getLockedCells())
+                : completedFuture(null))
+        .handle((_, _) -> null)
+        .thenCompose(_ -> failedFuture(failure));
   }
 
   private CompletableFuture<Void> replaceCells(CellLocker locker, Cancellations cancellations) {

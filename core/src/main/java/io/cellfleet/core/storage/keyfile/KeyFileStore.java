@@ -168,6 +168,16 @@ public final class KeyFileStore {
         List.of());
   }
 
+  /** Returns the sorted entries of {@code shard} in {@code file}. */
+  public CompletableFuture<List<KeyEntry>> readEntries(
+      LayerFile file, ShardId shard, Priority priority) {
+    return readFileIndex(file, shard, priority)
+        .thenCompose(
+            blocks -> blocks.isEmpty() ? completedFuture(List.of()) : readBlocks(blocks, priority))
+        .thenApply(entries ->
+            KeyEntries.sortEntries(entries, shard, new KeyRetention(0, /* pastDateSeconds= */ 0)));
+  }
+
   /** Returns all bytes of {@code file} after checking them, or nothing if it has been swept. */
   public CompletableFuture<Optional<ByteString>> readVerifiedFile(
       LayerFile file, Priority priority) {

@@ -168,8 +168,14 @@ class IncrementalBackupTest {
     var _ = runBackup("source").resultNow();
     var earlierObjects = Map.copyOf(source.store.objects);
     source.deleteCell(source.ids.getFirst());
+    List<String> earlierKeys = List.copyOf(target.objects.keySet());
     interruptBackupAt("shards/");
     var _ = runBackup("source").resultNow();
+    List<String> droppedKeys =
+        earlierKeys.stream()
+            .filter(key -> earlierObjects.containsKey(key) && !target.objects.containsKey(key))
+            .toList();
+    assertThat(droppedKeys).isNotEmpty();
     // Like a cut of a past time, this state lists the file that the interrupted backup has dropped.
     source.owner.kill();
     source.store.objects.clear();
@@ -178,7 +184,9 @@ class IncrementalBackupTest {
     CompletableFuture<Backup.Progress> backup = runBackup("source");
     source.fleet.runSeconds(60);
 
-    assertThat(backup.exceptionNow()).hasMessageContaining("may still delete");
+    assertThat(backup).isCompleted();
+    droppedKeys.forEach(target.objects::remove);
+    source.checkCells(copyFleet, copyFleet.startNode("reader"), List.of());
   }
 
   private static boolean isIncompleteMark(StoreRequest request) {

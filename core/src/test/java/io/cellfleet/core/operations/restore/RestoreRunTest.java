@@ -90,7 +90,19 @@ class RestoreRunTest {
             .restoreCells(/* minNumber= */ 1);
 
     assertThat(run.exceptionNow()).isInstanceOf(RestoreException.class);
-    assertThat(fleet.phases).containsExactly(RestorePhase.RESTORE_LOCKED);
+    assertThat(fleet.phases)
+        .containsExactly(RestorePhase.RESTORE_LOCKED, RestorePhase.RESTORE_UNLOCKED);
     assertThat(RestoreRecordStore.isUnfinished(fleet.record)).isFalse();
+  }
+
+  @Test
+  void recreatesOnlyAbsentRecord() {
+    var fleet = new StubFleet();
+    var records = new RestoreRecordWriter(fleet, new SplittableRandom(1));
+
+    assertThat(records.recreateRecord(7).resultNow()).isTrue();
+    assertThat(records.recreateRecord(9).resultNow()).isFalse();
+
+    assertThat(fleet.record.getEndedNumber()).isEqualTo(7);
   }
 }

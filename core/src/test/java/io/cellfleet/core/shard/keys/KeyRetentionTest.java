@@ -2,11 +2,13 @@ package io.cellfleet.core.shard.keys;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.operations.backup.Backup;
+import io.cellfleet.core.proto.BackupRequest;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
@@ -25,6 +27,7 @@ import io.cellfleet.core.testing.InMemoryStore;
 import io.cellfleet.core.testing.TestEnvironment;
 import io.cellfleet.core.testing.TestFleet;
 import io.cellfleet.core.testing.TestFleet.TestNode;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -325,6 +328,41 @@ class KeyRetentionTest {
 
     assertThat(environment.store.objects).containsKey(SettingsStore.KEY);
     assertRemembered(FILE_KEY_COUNT - 10, FILE_KEY_COUNT + 20);
+  }
+
+  @Test
+  void backupRenamesKeyFilesThatInterruptedBackupMayStillDelete() {
+    writeFiles(0, 1);
+    fleet.runSeconds(60);
+    List<String> fileKeys =
+        environment.store.objects.keySet().stream()
+            .filter(key -> KeyFileFormat.parseExpirySeconds(key).isPresent())
+            .toList();
+    BackupRequest.Builder mark =
+        BackupRequest.newBuilder().setIncompleteCopy(true).setIncrementalSource("source");
+    fileKeys.forEach(key ->
+        mark.addDeletedKeyHashes(
+            Hashing.farmHashFingerprint64().hashString(key, StandardCharsets.UTF_8).asLong()));
+    var target = new InMemoryStore(environment.loop, environment.random);
+    target.putObject("backup-request", Frames.encode("backup-request", mark.build()));
+
+    environment.loop.awaitResult(
+        new Backup(
+                environment.scope,
+                environment.createBucket(),
+                new Bucket(
+                    environment.scope, target, new StoreClock(environment.scope), new Counters()),
+                Backup.DEFAULT_BYTES_PER_SECOND,
+                _ -> {})
+            .updateCopy("source"));
+
+    assertThat(target.objects.keySet()).doesNotContainAnyElementsOf(fileKeys);
+    node.kill();
+    environment.store.objects.clear();
+    environment.store.objects.putAll(target.objects);
+    node = fleet.startNode("restored");
+    fleet.runSeconds(REPLY_EXPIRY_SECONDS);
+    assertRemembered(FILE_KEY_COUNT - 100, FILE_KEY_COUNT);
   }
 
   private TestNode restartWithEntryCount(long entryCount) {
