@@ -2,7 +2,7 @@
 
 **Decision.** A version that meets a stored member which it does not know refuses a write that could lose that member or give it to
 the wrong record. The command gets the retryable 503 `newer_state` with the member's path. The refusal ends with a roll forward, with
-`@Replaces`, or with `--replaces`. The [manual](../docs/schema-changes.md#newer-fields) lists the rules.
+`@Replaces`, or with `--replaces`. The [manual](../docs/schema-changes.md#newer-fields) has the rule, which is now [decided once per command](newer-members-per-command.md).
 
 ## The problem
 

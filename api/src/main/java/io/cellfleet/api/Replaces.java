@@ -12,7 +12,7 @@ import java.lang.annotation.Target;
  *
  * <p>A member that takes their place starts empty. Their data stays in the bucket, where a rollback
  * finds it. This version never refuses a write to protect that data, so a record that it rebuilds
- * under another key loses it.
+ * keeps it only if the command is the update of that one record.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

@@ -184,7 +184,7 @@ class SingleRecordUpdateTest {
 
   @Test
   @ExpectedToFail(
-      value = "KI-40: This command has the reads and the write of Edit.UPDATE, which must succeed",
+      value = "KI-38: This command has the reads and the write of Edit.UPDATE, which must succeed",
       withExceptions = AssertionError.class)
   void copyOfSiblingDoesNotInheritFieldOfReplacedLine() {
     var _ =
