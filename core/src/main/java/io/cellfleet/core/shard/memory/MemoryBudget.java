@@ -50,6 +50,9 @@ public final class MemoryBudget {
   /** Separate, so that a load does not wait behind merges. */
   private final WeightedSemaphore largeMerges;
 
+  private final WeightedSemaphore largeHandoffs;
+  private final long largeCapacityBytes;
+
   /** The state that is being loaded. */
   private final MemoryPool incomingState;
 
@@ -72,8 +75,9 @@ public final class MemoryBudget {
     this.incomingState = new MemoryPool(limitBytes);
     this.displacedState = new MemoryPool(limitBytes);
     this.smallOperations = new WeightedSemaphore(Math.clamp(limitBytes / 48, 6L << 20, 16L << 20));
-    long largeCapacityBytes = Math.clamp(limitBytes / 10, 8L << 20, 56L << 20);
+    this.largeCapacityBytes = Math.clamp(limitBytes / 10, 8L << 20, 56L << 20);
     this.largeOperations = new WeightedSemaphore(largeCapacityBytes);
+    this.largeHandoffs = new WeightedSemaphore(largeCapacityBytes);
     this.largeMerges = new WeightedSemaphore(largeCapacityBytes);
   }
 
@@ -170,10 +174,18 @@ public final class MemoryBudget {
     return getBufferLimiter(bytes).hasWaiters();
   }
 
-  /** Like {@link #runBuffered}, ahead of all waiting operations. */
+  /**
+   * Like {@link #runBuffered}, for a handoff, whose shard's requests are waiting. It does not wait
+   * for large loads or merges, which can read for minutes, unless it exceeds their capacity itself.
+   * It then precedes all waiting operations.
+   */
   public <T> CompletableFuture<T> runBufferedFirst(
       long bytes, Supplier<CompletableFuture<T>> operation) {
-    return getBufferLimiter(bytes).submitFirst(bytes, () -> runInSharedBuffer(bytes, operation));
+    WeightedSemaphore limiter =
+        bytes > SMALL_OPERATION_BYTES && bytes <= largeCapacityBytes
+            ? largeHandoffs
+            : getBufferLimiter(bytes);
+    return limiter.submitFirst(bytes, () -> runInSharedBuffer(bytes, operation));
   }
 
   /**

@@ -2,6 +2,7 @@ package io.cellfleet.core.storage.layer;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -29,8 +31,8 @@ import java.util.stream.Stream;
  * Merges layers, or erases cells from them, one hash range after another. Whatever their size,
  * memory holds about one file of input and one of output. The event loop owns each instance.
  *
- * <p>Once {@code isCancelled} is true, no further step starts. The result is then incomplete, and
- * the caller must discard it.
+ * <p>Once {@code isCancelled} is true, no further step starts, and a running one reads no further
+ * batch. The result is then incomplete, and the caller must discard it.
  *
  * @param source the store that holds the inputs
  * @param horizonDateSeconds the date before which idempotency records are dropped
@@ -275,7 +277,12 @@ public record LayerRewriter(
               reader
                   .apply(range)
                   .thenCompose(transform)
-                  .thenCompose(changes -> runUnlessCancelled(() -> write.apply(changes)));
+                  .thenCompose(changes -> runUnlessCancelled(() -> write.apply(changes)))
+                  .exceptionallyCompose(failure ->
+                      Futures.unwrapFailure(failure) instanceof CancellationException
+                              && isCancelled.getAsBoolean()
+                          ? completedFuture(null)
+                          : failedFuture(failure));
       written =
           written.thenCompose(_ ->
               runUnlessCancelled(() ->
@@ -289,7 +296,8 @@ public record LayerRewriter(
   }
 
   private CompletableFuture<List<CellChange>> readMerged(ShardContent content, Range<Long> hashes) {
-    return content.readMerged(source.getScope(), source, hashes, horizonDateSeconds, priority);
+    return content.readMerged(
+        source.getScope(), source, hashes, horizonDateSeconds, priority, isCancelled);
   }
 
   private CompletableFuture<List<Layer>> openLayers(List<Layer> layers) {

@@ -1,6 +1,7 @@
 package io.cellfleet.core.storage.layer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -22,7 +23,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Consecutive layers of a shard, oldest first, and the changes that follow them. */
@@ -74,19 +77,34 @@ public record ShardContent(List<Layer> layers, List<CellChange> laterChanges) {
       Range<Long> hashes,
       long horizonDateSeconds,
       Priority priority) {
+    return readMerged(scope, store, hashes, horizonDateSeconds, priority, () -> false);
+  }
+
+  /**
+   * Fails with {@link CancellationException} instead of reading a batch once {@code isCancelled}.
+   */
+  CompletableFuture<List<CellChange>> readMerged(
+      TaskScope scope,
+      LayerStore store,
+      Range<Long> hashes,
+      long horizonDateSeconds,
+      Priority priority,
+      BooleanSupplier isCancelled) {
     CompletableFuture<List<CellChange>> merged = completedFuture(List.of());
     for (List<Layer> batch :
         Batches.partitionByBytes(
             layers, layer -> LayerStore.countBytes(layer, hashes), BATCH_BYTES)) {
       merged =
           merged.thenCompose(older ->
-              Futures.flatMapAll(batch, layer -> store.readRange(layer, hashes, priority))
-                  .thenCompose(records ->
-                      scope.compute(() ->
-                          appendChanges(
-                              older,
-                              Lists.transform(records, LogRecord::getChange),
-                              horizonDateSeconds))));
+              isCancelled.getAsBoolean()
+                  ? failedFuture(new CancellationException())
+                  : Futures.flatMapAll(batch, layer -> store.readRange(layer, hashes, priority))
+                      .thenCompose(records ->
+                          scope.compute(() ->
+                              appendChanges(
+                                  older,
+                                  Lists.transform(records, LogRecord::getChange),
+                                  horizonDateSeconds))));
     }
     return laterChanges.isEmpty()
         ? merged

@@ -52,6 +52,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bounds what a node holds beside, and in excess of, its memory limit. */
 class PeakMemoryTest {
@@ -340,6 +342,45 @@ class PeakMemoryTest {
           .as("cell%d", index)
           .isTrue();
     }
+  }
+
+  /**
+   * The smaller cell's handoff runs beside the merge, and the larger one's after its cancellation.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {2 * MIB, 28 * MIB})
+  void drainDoesNotWaitForMergeOfManyRunsFromSlowStore(int busyCellBytes) {
+    fleet.cellMethod = TestFleet::writeZeros;
+    TestNode source = fleet.createNode("source", 256 * MIB).start();
+    fleet.runSeconds(15);
+    // The first merge stalls, so the next one has all runs, and reads one in 5 s.
+    var readsResumed = new CompletableFuture<Void>();
+    source.store =
+        (request, pool, timeout) ->
+            request instanceof StoreRequest.GetRange read && read.length() > 4 * MIB
+                ? readsResumed
+                    .thenCompose(_ -> environment.scope.sleep(Duration.ofSeconds(5)))
+                    .thenCompose(_ -> environment.store.send(request, pool, timeout))
+                : environment.store.send(request, pool, timeout);
+    for (int index = 0; index < 30; index++) {
+      assertThat(source.sendRequest(buildWrite("large", 5 * MIB)).hasReply()).isTrue();
+      fleet.runSeconds(32);
+    }
+    assertThat(source.sendRequest(buildWrite("busy", busyCellBytes)).hasReply()).isTrue();
+    environment.scope.repeat(
+        Duration.ofMillis(20),
+        () -> {
+          var _ = source.node.handleClientRequest(buildWrite("busy", 1).setMethod("other").build());
+        });
+    readsResumed.complete(null);
+    fleet.runSeconds(60);
+    fleet.startNode("target");
+
+    CompletableFuture<Void> drained = source.node.drain();
+    // The merge may still need the rest of one read to notice its cancellation.
+    fleet.runSeconds(8);
+
+    assertThat(drained).isCompleted();
   }
 
   @Test
