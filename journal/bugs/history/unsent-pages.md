@@ -14,3 +14,6 @@
 **Fix.** A page is reserved in that budget before it is encoded, and gets 429 if it does not fit. Reserving a full page for the whole request was rejected: four idle long polls would hold up to half of the budget.
 
 **Test.** `HistoryEndpointTest.refusesPageWhileUnsentResponsesFillResultBudget`.
+
+**Confirmed later** on the heap of 128 MiB, once [large pages were streamed](../memory/feed-large-cell.md). Of 150 consumers that did not read a page of 3.8 MB, 12 got 200 and 138 got 429. The node served a command meanwhile,
+and the feed afterwards (one run).

@@ -10,7 +10,7 @@
 A call that has run for 1 s no longer counts among the two cells, as long as the values of all running calls would fit a sixteenth of the heap. That bound is what the earlier attempt lacked.
 
 **Test.** `LargeValueTest.twoSlowCellsDoNotExcludeOtherCells` was expected to fail. `BulkheadTest` and `HeapGuardTest.startsNoCallOnAFullHeapBesideOtherCallsOfItsMethod` replace
-`buildsTwoOfTheFirstLargeValuesAtATime`, which demanded exactly two first values on any heap. The node survived four such bursts in each of two runs, and answered 97% of those calls with 429.
+`buildsTwoOfTheFirstLargeValuesAtATime`, which demanded exactly two first values on any heap. The node survived four such bursts in each of two runs, and refused 97-99% of those calls.
 
 **Cost.** On a heap of 272 MiB, a method whose calls last over 10 ms starts at most five of them per tick of 20 ms.
 
