@@ -19,7 +19,7 @@ It replaces the rules per write of [the first design](newer-members.md). The [ma
 | | Empty, which is permitted | 1,077 | 1,613 |
 | 5,000 each of one update, insertion or removal | Refused, misplaced or lost | 0 | 0 |
 
-The first generator also "moved" an instance within its own set. That changes nothing, so two programs per run equaled a plain update, and failed. It now rebuilds the element.
+A single run with 60,000 commands and 1,000 calls passed too. The first generator also "moved" an instance within its own set. That changes nothing, so two programs per run equaled a plain update, and failed. It now rebuilds the element.
 
 ## The rule
 
@@ -35,6 +35,19 @@ The only exception is what immutability forces: the records around a change are 
 | Drop every abandoned member from new instances | Simplest, but the rollback of a canary would find the field empty after each plain update |
 
 A command that meets no unknown member creates no `AmbiguityCheck`; before, each call did. The code has not become shorter: the special cases are gone, but positions and the deferred inheritance are new.
+
+## Cost
+
+One read and write of a value through the codec, on a shared machine. Each time is the best of seven rounds, and the ranges cover three alternating runs.
+
+| Value | 0.4.0 | Now |
+| --- | --- | --- |
+| 3 elements, no unknown member | 1.1-1.6 µs, 3,456-3,488 bytes | 1.1-1.6 µs, 3,376 bytes |
+| 200,000 elements, no unknown member | 46-79 ms, 88 MB | 52-61 ms, 88 MB |
+| The same with an abandoned member | 174-210 ms, 125-131 MB | 163-261 ms, 144 MB |
+| The same, every element rebuilt | 284-428 ms, 197 MB | 436-523 ms, 294 MB |
+
+The last kind of command drops the member, so it pays once.
 
 ## What cannot be told apart
 

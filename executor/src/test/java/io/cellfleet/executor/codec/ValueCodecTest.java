@@ -126,6 +126,21 @@ class ValueCodecTest {
   }
 
   @Test
+  void refusesTwoNewElementsWithTheKeyOfOneStoredElement() {
+    ByteString previous = toJson("{'first':{'quantity':1},'lines':[{'quantity':2,'x':3}]}");
+    OldLine line = new OldLine(2, Optional.empty());
+    StateMembers members = StoredMembers.NONE.forState("shop", "order", null);
+    var state = RecordSources.forCommand().createView(ByteString.EMPTY, OldOrder.class, members);
+    var order = new OldOrder(line, List.of(line, line), Map.of());
+    var _ =
+        ValueCodec.forState(OldOrder.class).encodeState(ByteString.EMPTY, order, previous, state);
+
+    assertThatThrownBy(() -> state.getAmbiguityCheck().finishCommand((_, _) -> {}))
+        .isInstanceOf(NewerStateException.class)
+        .hasMessageContaining(".lines.x");
+  }
+
+  @Test
   void refusesValuesThatCouldNotBeReadBack() {
     assertThatThrownBy(() -> encodeValue(Double.NaN, null)).hasMessageContaining("finite");
     assertThatThrownBy(() -> encodeValue("\ud800", null)).hasMessageContaining("Unicode");
