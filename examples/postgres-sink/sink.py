@@ -8,9 +8,7 @@ skips nor repeats a change. It needs psycopg 3, and reads the API token from CEL
 import argparse
 import http.client
 import itertools
-import json
 import os
-import re
 import sys
 import time
 import urllib.error
@@ -21,49 +19,34 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from queue import Empty, Queue
 from threading import Thread
-from typing import Any
 
 import psycopg
+from page_rows import PageRows, parse_page
 
 RETRYABLE_STATUSES = {429, 502, 503, 504}
 REQUEST_TIMEOUT_SECONDS = 40
 RETRY_DELAY_SECONDS = 0.5
 # Exceeds the wait of one second, after which a node answers even without a change.
 HEDGE_DELAY_SECONDS = 1.5
-# Matches each escape sequence of JSON, so that an escaped backslash before "u0000" is not misread.
-JSON_ESCAPE = re.compile(r"\\(?:u0000|.)")
+# The server encodings that store every character. SQL_ASCII stores the client's UTF-8 unchanged.
+DATABASE_ENCODINGS = ("UTF8", "SQL_ASCII")
+# The nesting of a value is limited to 1,000 levels, and each takes two frames.
+RECURSION_LIMIT = 5_000
 
-# PostgreSQL parses the page, so numbers keep every digit. A StoredValue gets the key ''.
-LOAD_PAGE = """
-INSERT INTO page_changes
-SELECT position, change->>'type', change->>'id', (change->>'reset')::boolean, change->'entries'
-FROM jsonb_array_elements(%s::jsonb->'changes') WITH ORDINALITY AS changes (change, position)
-"""
+# A row without a key_type may be from release 0.4.0, which recorded no exact_id.
+APPLY_PAGE = """
+DELETE FROM cell_entries AS stored USING page_resets AS reset
+WHERE (stored.type, stored.id) = (reset.type, reset.id)
+  AND (stored.exact_id = reset.exact_id OR stored.key_type IS NULL);
 
-APPLY_RESETS = """
-DELETE FROM cell_entries USING page_changes
-WHERE page_changes.reset AND (cell_entries.type, cell_entries.id) = (page_changes.type, page_changes.id)
-"""
+DELETE FROM cell_entries AS stored USING page_removals AS removal
+WHERE (stored.type, stored.id, stored.state, stored.key_hash)
+    = (removal.type, removal.id, removal.state, removal.key_hash)
+  AND (stored.key_type IS NULL OR NOT removal.only_untyped);
 
-# Applies the last write of each key that no later reset of its cell removes.
-APPLY_WRITES = """
-MERGE INTO cell_entries AS stored
-USING (
-  SELECT DISTINCT ON (type, id, state, key)
-    type, id, entry->>'state' AS state, coalesce(entry->>'key', '') AS key, entry->'value' AS value,
-    sha256(convert_to(coalesce(entry->>'key', ''), 'UTF8')) AS key_hash
-  FROM (
-    SELECT *, max(position) FILTER (WHERE reset) OVER (PARTITION BY type, id) AS last_reset FROM page_changes
-  ) AS changes, jsonb_array_elements(entries) AS entry
-  WHERE position >= coalesce(last_reset, 0)
-  ORDER BY type, id, state, key, position DESC
-) AS written
-ON (stored.type, stored.id, stored.state, stored.key_hash)
-  = (written.type, written.id, written.state, written.key_hash)
-WHEN MATCHED AND written.value = 'null' THEN DELETE
-WHEN MATCHED THEN UPDATE SET value = written.value
-WHEN NOT MATCHED AND written.value <> 'null' THEN
-  INSERT VALUES (written.type, written.id, written.state, written.key, written.value, written.key_hash)
+INSERT INTO cell_entries (type, id, state, key, value, key_hash, key_type, exact_id)
+SELECT * FROM page_writes
+ON CONFLICT (type, id, state, key_hash) DO UPDATE SET value = excluded.value, key_type = excluded.key_type
 """
 
 
@@ -108,37 +91,52 @@ def fetch_page(node_urls: Iterator[str], cursor: str | None) -> str:
         time.sleep(RETRY_DELAY_SECONDS)
 
 
-def replace_null_characters(page: str) -> str:
-    """PostgreSQL cannot store U+0000, so it becomes U+FFFD."""
-    return JSON_ESCAPE.sub(lambda match: "\ufffd" if match[0] == "\\u0000" else match[0], page)
-
-
-def apply_page(connection: psycopg.Connection, page: str, fields: dict[str, Any], previous_cursor: str | None) -> None:
-    """Applies the page that follows previous_cursor. fields is the parsed page."""
+def apply_page(connection: psycopg.Connection, page: PageRows, previous_cursor: str | None) -> None:
+    """Applies the page that follows previous_cursor."""
     with connection.transaction():
         advanced = connection.execute(
             "UPDATE feed_position SET cursor = %s, change_count = change_count + %s,"
             " complete_time = coalesce(%s::timestamptz, complete_time) WHERE cursor IS NOT DISTINCT FROM %s",
-            (fields["cursor"], len(fields["changes"]), fields.get("completeTime"), previous_cursor),
+            (page.cursor, page.change_count, page.complete_time, previous_cursor),
         )
         if advanced.rowcount != 1:
             sys.exit("Another sink has advanced feed_position; run only one for each database")
-        connection.execute(LOAD_PAGE, (replace_null_characters(page),))
-        connection.execute(APPLY_RESETS)
-        connection.execute(APPLY_WRITES)
+        if page.change_count == 0:
+            return
+        for statement, rows in (
+            ("COPY page_resets FROM STDIN", page.resets),
+            ("COPY page_removals FROM STDIN", page.removals),
+            ("COPY page_writes FROM STDIN", page.writes),
+        ):
+            with connection.cursor().copy(statement) as copy:
+                for row in rows:
+                    copy.write_row(row)
+        connection.execute(APPLY_PAGE)
 
 
-def follow_feed(connection: psycopg.Connection, node_urls: Iterator[str], cursor: str | None) -> None:
-    """Fetches each page while PostgreSQL applies the previous one."""
+def follow_feed(connection: psycopg.Connection, node_urls: Iterator[str]) -> None:
+    """Continues from the stored cursor. Fetches each page while PostgreSQL applies the previous one."""
+    connection.execute(Path(__file__).with_name("schema.sql").read_bytes())
+    # The lock waits for the last transaction of an earlier connection, which may still be committing.
+    row = connection.execute("SELECT cursor FROM feed_position FOR UPDATE").fetchone()
+    cursor: str | None = row[0] if row else None
     with ThreadPoolExecutor(max_workers=1) as executor:
         applied: Future[None] | None = None
         while True:
-            page = fetch_page(node_urls, cursor)
-            fields = json.loads(page)
+            page = parse_page(fetch_page(node_urls, cursor))
             if applied:
                 applied.result()
-            applied = executor.submit(apply_page, connection, page, fields, cursor)
-            cursor = fields["cursor"]
+            applied = executor.submit(apply_page, connection, page, cursor)
+            cursor = page.cursor
+
+
+def open_connection(connection_string: str) -> psycopg.Connection:
+    # A prepared statement would keep the plan of a large page, which scans the whole table.
+    connection = psycopg.connect(connection_string, autocommit=True, client_encoding="UTF8", prepare_threshold=None)
+    encoding = connection.info.parameter_status("server_encoding")
+    if encoding not in DATABASE_ENCODINGS:
+        sys.exit(f"The database has the encoding {encoding}, which cannot store every character; expected UTF8")
+    return connection
 
 
 def main() -> None:
@@ -147,11 +145,18 @@ def main() -> None:
     parser.add_argument("--database", default="", help="a libpq connection string (default: the PG variables)")
     arguments = parser.parse_args()
     node_urls = itertools.cycle(arguments.nodes.split(","))
-    with psycopg.connect(arguments.database, autocommit=True) as connection:
-        connection.execute(Path(__file__).with_name("schema.sql").read_bytes())
-        # The lock waits for the last transaction of a killed sink, which may still be committing.
-        row = connection.execute("SELECT cursor FROM feed_position FOR UPDATE").fetchone()
-        follow_feed(connection, node_urls, row[0] if row else None)
+    sys.setrecursionlimit(RECURSION_LIMIT)
+    has_connected = False
+    while True:
+        try:
+            with open_connection(arguments.database) as connection:
+                has_connected = True
+                follow_feed(connection, node_urls)
+        except psycopg.OperationalError as error:
+            if not has_connected:
+                sys.exit(f"Cannot connect to --database: {error}")
+            print(f"The database is unavailable: {error}; retrying", file=sys.stderr)
+            time.sleep(RETRY_DELAY_SECONDS)
 
 
 if __name__ == "__main__":

@@ -19,7 +19,7 @@ final class PostgresServer implements AutoCloseable {
   private final Path directory;
 
   /** {@code directory} must be empty, in a parent that every user can enter. */
-  PostgresServer(Path directory) throws IOException {
+  PostgresServer(Path directory, String encoding) throws IOException {
     this.directory = directory;
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
     runProgram(
@@ -27,9 +27,13 @@ final class PostgresServer implements AutoCloseable {
         "--no-sync",
         "--auth=trust",
         "--username=test",
-        "--encoding=UTF8",
+        "--encoding=" + encoding,
         "--no-locale",
         "data");
+    start();
+  }
+
+  void start() {
     runProgram(
         "pg_ctl",
         "start",

@@ -46,7 +46,7 @@ class PostgresSinkIT {
 
   @Test
   void mirrorsEveryChangeOnceAlthoughSinkIsKilled() throws Exception {
-    database = new PostgresServer(databaseDirectory);
+    database = new PostgresServer(databaseDirectory, "UTF8");
     fleet = new NotebookFleet(directory, 1, NotebookFleet.EXAMPLE_JAR, List.of());
     fleet.startNodesWithHistory();
     startSink();

@@ -75,8 +75,12 @@ public final class HistoryJson {
         .ifPresent(key -> {
           json.writeStartObject()
               .writeStringProperty("state", key.name())
-              .writeStringProperty("key", Objects.toString(key.mapKey(), null))
-              .writeName("value");
+              .writeStringProperty("key", Objects.toString(key.mapKey(), null));
+          // Maps with both key types can have one name.
+          if (key.mapKey() != null) {
+            json.writeStringProperty("keyType", key.mapKey() instanceof Long ? "long" : "string");
+          }
+          json.writeName("value");
           write.getValue().ifPresentOrElse(valueWriter, json::writeNull);
           json.writeEndObject();
         });

@@ -11,6 +11,8 @@ import io.cellfleet.core.operations.history.FeedChange;
 import io.cellfleet.core.operations.history.FeedPage;
 import io.cellfleet.core.operations.history.FeedPosition;
 import io.cellfleet.core.spi.memory.MemoryPool;
+import io.cellfleet.core.storage.state.ApplicationState;
+import io.cellfleet.executor.StateBuilder;
 import io.cellfleet.server.testing.RawHttpClient;
 import io.cellfleet.server.testing.TestConfigs;
 import io.netty.buffer.Unpooled;
@@ -62,6 +64,22 @@ class HistoryEndpointTest extends HttpServerFixture {
     assertThat(client.readResponse().body()).isEqualTo(expected);
     assertThat(client.readResponse().parseJson().at("/changes/1/entries")).hasSize(100_000);
     await().until(() -> resultBudget.getReservedBytes() == 0);
+  }
+
+  @Test
+  void namesKeyTypeOfMapEntries() {
+    var state = new StateBuilder();
+    state.addMapEntry("lines", 1L, ByteString.copyFromUtf8("2"));
+    state.addMapEntry("lines", "1", ByteString.copyFromUtf8("3"));
+    state.addValue("lines", ByteString.copyFromUtf8("4"));
+    ByteString run = ApplicationState.extractRun(state.buildState());
+    var change = new FeedChange("cart", "a", 1, Instant.EPOCH, /* reset= */ false, run);
+
+    assertThat(new String(HistoryJson.encodeChange(change), UTF_8))
+        .contains(
+            "\"key\":\"1\",\"keyType\":\"long\",\"value\":2",
+            "\"key\":\"1\",\"keyType\":\"string\",\"value\":3",
+            "\"key\":null,\"value\":4");
   }
 
   @Test
