@@ -22,6 +22,7 @@ import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellLimits;
 import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.core.storage.state.IdempotencyRecords;
+import io.cellfleet.core.storage.state.IdempotencyRecords.IdempotencyRecord;
 import io.cellfleet.core.storage.state.PendingReplies;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -83,9 +84,9 @@ final class CellStates {
         getState(cell)
             .expireReplies(request.getEarliestDateSeconds() - DEDUPLICATION_WINDOW.toSeconds());
     if (hasClientKey(request)) {
-      Optional<StoredReply> earlierReply = IdempotencyRecords.findReply(state, request);
-      if (earlierReply.isPresent()) {
-        return replayReply(cell, request, earlierReply.get());
+      Optional<IdempotencyRecord> record = IdempotencyRecords.findRecord(state, request);
+      if (record.isPresent()) {
+        return replayReply(cell, state, request, record.get());
       }
       OptionalLong pendingFingerprint =
           PendingReplies.findFingerprint(state.data(), request.getIdempotencyKey());
@@ -160,8 +161,15 @@ final class CellStates {
         request.getIdempotencyKey());
   }
 
-  private ByteString replayReply(CellId cell, CellRequest request, StoredReply reply) {
+  /** The window counts from the latest answer, so a replay renews {@code record}. */
+  private ByteString replayReply(
+      CellId cell, CellState state, CellRequest request, IdempotencyRecord record) {
+    StoredReply reply = record.reply();
     checkFingerprint(request, reply.getFingerprint());
+    if (record.expiresBefore(request.getDateSeconds())) {
+      states.put(
+          cell, state.applyChange(state.createRenewal(cell, record, request.getDateSeconds())));
+    }
     if (reply.getRejected()) {
       throw throwUnchecked(
           requireNonNull(exceptions.get(new RecordId(cell, request.getIdempotencyKey()))));

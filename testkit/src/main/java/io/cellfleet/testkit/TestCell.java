@@ -1,6 +1,7 @@
 package io.cellfleet.testkit;
 
 import io.cellfleet.api.CommandReply;
+import io.cellfleet.api.InvalidArgumentException;
 import io.cellfleet.api.MethodReference;
 import io.cellfleet.api.Principal;
 import io.cellfleet.core.proto.Precondition;
@@ -57,12 +58,17 @@ public final class TestCell<C> {
   }
 
   /**
-   * Returns a handle whose commands have {@code key}. For 2 minutes of the fleet's time, a repeat
-   * gets the first result or exception and does not run, and another command throws {@link
-   * IllegalArgumentException}. A later repeat within 24 hours throws {@link IllegalStateException},
-   * where a fleet answers 410.
+   * Returns a handle whose commands have {@code key}. For 2 minutes of the fleet's time after each
+   * answer, a repeat gets the first result or exception and does not run, and another command
+   * throws {@link IllegalArgumentException}. A later repeat within 24 hours throws {@link
+   * IllegalStateException}, where a fleet answers 410.
+   *
+   * @throws InvalidArgumentException if {@code key} is blank, where a fleet answers 400
    */
   public TestCell<C> withIdempotencyKey(String key) {
+    if (key.isBlank()) {
+      throw new InvalidArgumentException("The idempotency key is blank, expected at least 1 byte");
+    }
     return new TestCell<>(fleet, cell, options.withIdempotencyKey(key));
   }
 

@@ -12,8 +12,10 @@ import io.cellfleet.core.storage.state.Tasks;
 import io.cellfleet.executor.Application;
 import io.cellfleet.executor.TaskAttempt;
 import io.cellfleet.executor.TaskMethod;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Function;
 
 /** Runs the attempts of a {@link TestFleet}'s tasks on the calling thread. Not thread-safe. */
@@ -26,6 +28,12 @@ final class TestTasks {
   private final Function<CellRequest.Builder, ByteString> executor;
 
   private final Map<TaskName, TaskAttempt.Implementation> stubs = new HashMap<>();
+
+  /**
+   * What a stub has asserted in the current attempt. It fails the test, and not only the attempt.
+   */
+  private final Queue<AssertionError> failedAssertions = new ArrayDeque<>();
+
   private long claimCount;
   private String lastError = "none";
 
@@ -38,7 +46,14 @@ final class TestTasks {
   <A extends Record, R> void addStub(TaskMethod method, TaskReference<A, R> implementation) {
     stubs.put(
         new TaskName(method.getTypeName(), method.getStoredName()),
-        (argument, context) -> implementation.invokeTask((A) argument, context));
+        (argument, context) -> {
+          try {
+            return implementation.invokeTask((A) argument, context);
+          } catch (AssertionError failure) {
+            failedAssertions.add(failure);
+            throw failure;
+          }
+        });
   }
 
   /** Returns the error of the latest attempt that has failed. */
@@ -81,6 +96,9 @@ final class TestTasks {
       lastError = result.getError();
     }
     executeStep(cell, claim.toBuilder().setResult(result).build());
+    if (!failedAssertions.isEmpty()) {
+      throw failedAssertions.remove();
+    }
   }
 
   private ByteString executeStep(CellId cell, TaskStep step) {

@@ -94,6 +94,11 @@ class ExamplesTest {
   }
 
   @Test
+  void refusesEmptyIdempotencyKey() {
+    assertThatThrownBy(() -> cart.withIdempotencyKey("")).hasMessageContaining("key is blank");
+  }
+
+  @Test
   void replaysRejectionUntilItsIdempotencyKeyExpires() {
     TestCell<Cart> retrying = cart.withIdempotencyKey("key");
     assertThatThrownBy(() -> retrying.callMethod(Cart::startCheckout, ORDER_ID))
@@ -106,7 +111,12 @@ class ExamplesTest {
     assertThatThrownBy(() -> retrying.callMethod(Cart::deleteCart))
         .hasMessageContaining("already used");
 
-    fleet.advanceTime(Duration.ofMinutes(1));
+    // Each replay starts the 2 minutes again.
+    fleet.advanceTime(Duration.ofMinutes(2));
+    assertThatThrownBy(() -> retrying.callMethod(Cart::startCheckout, ORDER_ID))
+        .isInstanceOf(RejectionException.class);
+
+    fleet.advanceTime(Duration.ofMinutes(3));
     assertThatThrownBy(() -> retrying.callMethod(Cart::startCheckout, ORDER_ID))
         .hasMessageContaining("outcome_expired")
         .hasMessageContaining("applied=false");

@@ -177,6 +177,18 @@ class TasksTest {
   }
 
   @Test
+  void throwsFailedAssertionOfStub() {
+    var failure = new AssertionError("unexpected mail");
+    fleet.stubTask(
+        Mailer::sendMail,
+        (_, _) -> {
+          throw failure;
+        });
+
+    assertThatThrownBy(() -> mailer.callMethod(Mailer::submitMail, MAIL)).isSameAs(failure);
+  }
+
+  @Test
   void reportsRejectionWithoutRetry() {
     fleet.stubTask(
         Mailer::sendMail,
