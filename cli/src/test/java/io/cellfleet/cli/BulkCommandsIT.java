@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ObjectArrays;
 import io.cellfleet.cli.NotebookCell.Notes;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -85,6 +86,11 @@ class BulkCommandsIT {
     assertThat(fleet.runCommand("import", file).stderr())
         .contains("line 3", "notebook.latest.txet");
     assertThat(fleet.runCommand("import", writeFile(lines + lines)).stderr()).contains("same cell");
+    assertThat(fleet.runCommand("import", writeFile("\n")).stderr()).contains("has no cell");
+    Path latin1File = directory.resolve("latin1.jsonl");
+    Files.writeString(latin1File, "\n\n{\"cell\": \"é\"}", StandardCharsets.ISO_8859_1);
+    assertThat(fleet.runCommand("import", latin1File.toString()).stderr())
+        .contains("line 3", "not UTF-8");
     assertThat(listNotes("new-a")).isEmpty();
   }
 

@@ -2,6 +2,7 @@ package io.cellfleet.cli.bulk;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.protobuf.ByteString;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.backup.RestoreClient;
 import io.cellfleet.cli.converter.AdminUrlConverter;
@@ -22,6 +23,7 @@ import io.cellfleet.core.storage.state.CellId;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -88,6 +90,12 @@ public final class ImportCommand implements Runnable {
       description = "Import cells without their pending messages, tasks and outcome handlers.")
   private boolean dropMessages;
 
+  @Option(
+      names = "--allow-outdated-offsets",
+      description =
+          "Accept a ZonedDateTime whose offset predates a change of its zone's rules. It keeps its instant.")
+  private boolean allowOutdatedOffsets;
+
   @Option(names = "--dry-run", description = "Only check the file.")
   private boolean dryRun;
 
@@ -110,7 +118,7 @@ public final class ImportCommand implements Runnable {
     if (!client.isFleetFinalized()) {
       throw new CommandException("import needs a fleet whose upgrade is finalized");
     }
-    var schema = new SchemaChecker(readSchema());
+    var schema = new SchemaChecker(readSchema(), allowOutdatedOffsets);
     if (schema.isEmpty()) {
       output.printProgress("The example cell types record no schema, so names are not checked.");
     }
@@ -155,6 +163,9 @@ public final class ImportCommand implements Runnable {
                 names.add(List.of(request.getType(), request.getId())),
                 "an earlier line has the same cell"),
         _ -> progress.countCell("Checking"));
+    if (names.isEmpty()) {
+      throw new CommandException("%s has no cell".formatted(file));
+    }
     return names.size();
   }
 
@@ -162,10 +173,11 @@ public final class ImportCommand implements Runnable {
   private void readRequests(
       ExportLineParser parser, Consumer<CellRequest> validator, Consumer<CellRequest> handler) {
     long lineNumber = 1;
-    try (BufferedReader reader = Files.newBufferedReader(file)) {
+    // The reader only splits the bytes into lines, so that a decoding error has its line number.
+    try (BufferedReader reader = Files.newBufferedReader(file, StandardCharsets.ISO_8859_1)) {
       for (String line; (line = reader.readLine()) != null; lineNumber++) {
         // Some editors start a file with a byte order mark.
-        String text = line.replaceFirst("^\uFEFF", "");
+        String text = decodeLine(line, lineNumber).replaceFirst("^\uFEFF", "");
         if (text.isBlank()) {
           continue;
         }
@@ -179,8 +191,17 @@ public final class ImportCommand implements Runnable {
         handler.accept(request);
       }
     } catch (IOException failure) {
-      throw new CommandException("cannot read %s as UTF-8".formatted(file), failure);
+      throw new CommandException("cannot read %s".formatted(file), failure);
     }
+  }
+
+  private String decodeLine(String latin1Line, long lineNumber) {
+    ByteString bytes = ByteString.copyFrom(latin1Line, StandardCharsets.ISO_8859_1);
+    if (!bytes.isValidUtf8()) {
+      throw new CommandException(
+          "line %d of %s is not UTF-8; save the file in that encoding".formatted(lineNumber, file));
+    }
+    return bytes.toStringUtf8();
   }
 
   private CellRequest buildRequest(ExportLineParser.ExportedCell cell) {

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.SchemaMember;
+import io.cellfleet.core.storage.schema.SchemaPaths;
 import io.cellfleet.executor.codec.StoredTypes;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -35,7 +37,26 @@ class ExportLineParserTest {
   public record Shop(
       Optional<Rule> rule, Optional<ZoneId> zone, Optional<byte[]> logo, Optional<Shop> parent) {}
 
-  private final ExportLineParser parser = new ExportLineParser(new SchemaChecker(buildSchema()));
+  public record Booking(Optional<ZonedDateTime> start, Set<String> tags) {}
+
+  private final ExportLineParser parser =
+      new ExportLineParser(new SchemaChecker(buildSchema(), /* allowsOutdatedOffsets= */ false));
+
+  @Test
+  void acceptsOffsetThatZoneLacksOnlyIfAllowed() {
+    String line =
+        """
+        {"cell": {"type": "cart", "id": "a"}, "values": {"booking": {"start": "%s[Europe/Paris]"}}}\
+        """;
+    String wrongLine = line.formatted("2027-07-04T09:30:00+01:00");
+    var tolerantParser =
+        new ExportLineParser(new SchemaChecker(buildSchema(), /* allowsOutdatedOffsets= */ true));
+
+    assertThat(parser.parseLine(line.formatted("2027-07-04T09:30:00+02:00")).id()).isEqualTo("a");
+    assertThatThrownBy(() -> parser.parseLine(wrongLine))
+        .hasMessageContainingAll("cart.booking.start", "--allow-outdated-offsets");
+    assertThat(tolerantParser.parseLine(wrongLine).run().toStringUtf8()).contains("09:30:00+01:00");
+  }
 
   @Test
   void keepsDigitsOfDecimalAndAcceptsComputedName() {
@@ -95,6 +116,10 @@ class ExportLineParserTest {
           "values": {"shop": {"rule": {"@type": "AnyOf", "rules": [{"@type": "Opening"}]}}} | lacks its member time
           "values": {"shop": {"parent": {"zone": "Atlantis"}}}                 | cart.shop.zone is no ZoneId
           "values": {"shop": {"parent": {"@type": "Shop"}}}                    | no cart.shop.@type
+          "values": {"order": {"date": "2027-01-10", "lines.quantity": 1}}     | no member 'lines.quantity'
+          "values": {"booking": {"tags": ["a", "b", "a"]}}                     | twice
+          "alarms": {"entries": [{"name": "a", "method": "charge"}]}           | no alarm can call it
+          "alarms": {"entries": [{"name": "a", "method": "record"}]}           | no alarm can call it
           "alarms": {"entries": [{"name": "a", "method": "expire"}]}           | no cart.expire()
           "alarms": {"entries": [{"name": "a", "method": "ship", "time": "2027-01-10T00:00:00Z"}]} | cart.ship() lacks its member date
           """)
@@ -110,6 +135,12 @@ class ExportLineParserTest {
     RecordedSchema.Builder schema = RecordedSchema.newBuilder();
     schema.addMembersBuilder().getMemberBuilder().setPath("cart");
     addState(schema, "cart.order", Order.class);
+    addState(schema, "cart.booking", Booking.class);
+    for (String path :
+        List.of("cart.charge()", "cart.record()", "cart.record()" + SchemaPaths.OUTCOME_SUFFIX)) {
+      schema.addMembersBuilder().getMemberBuilder().setPath(path);
+    }
+    schema.addMethodsBuilder().setPath("cart.charge()").setTask(true);
     addState(schema, "cart.shop", Shop.class);
     addState(schema, "cart.year-*[Long]", Line.class);
     schema
