@@ -82,6 +82,39 @@ class HistoryCommandsIT {
   }
 
   @Test
+  void commandsSelectSeveralTypesAndChangesReportsStall() throws IOException {
+    fleet.close();
+    fleet = new NotebookFleet(directory, 1, NotebookFleet.EXAMPLE_JAR, List.of());
+    fleet.setBucketUrl(LIVE_URL);
+    fleet.startNodesWithHistory();
+    fleet.retryRequest("inventory/tea/addStock", "{\"quantity\": 1}");
+    fleet.retryRequest("cart/alice/addItem", "{\"sku\": \"jam\", \"quantity\": 1}");
+
+    for (String command : List.of("changes", "inspect", "export")) {
+      assertThat(runSuccessfully(command, "--type=cart,inventory").stdout())
+          .contains("alice", "tea");
+      assertThat(runSuccessfully(command, "--type=cart,calendar").stdout())
+          .contains("alice")
+          .doesNotContain("tea");
+      CommandResult refused = fleet.runCommand(command, "--type=cart,inventroy");
+      assertThat(refused.exitCode()).isEqualTo(1);
+      assertThat(refused.stdout()).isEmpty();
+      assertThat(refused.stderr()).contains("--type 'inventroy'");
+    }
+    String cursorFlag = "--cursor-file=" + directory.resolve("cursor");
+    assertThat(runSuccessfully("changes", cursorFlag, "--type=cart,inventory").stdout())
+        .contains("\"key\":\"jam\",\"keyType\":\"string\"");
+    assertThat(runSuccessfully("changes", cursorFlag, "--type=inventory,cart").stdout()).isEmpty();
+    assertThat(fleet.runCommand("changes", cursorFlag).stderr()).contains("another --type");
+
+    fleet.killNodes();
+    CommandResult stalled = fleet.runCommand("changes");
+    assertThat(stalled.exitCode()).isEqualTo(1);
+    assertThat(stalled.stdout()).contains("alice");
+    assertThat(stalled.stderr()).contains("the history is stalled");
+  }
+
+  @Test
   void undoesWritesOfOneMerchantAndThenOfWholeFleet() throws IOException {
     fleet.startNodesWithHistory();
     shipOrder("m7:a", "m7:b", 1);

@@ -120,7 +120,7 @@ class OperatorCommandsIT {
     assertThat(fleet.runCommand("inspect", "--json", "--min-size=30kb").stdout())
         .hasLineCount(1)
         .contains("c7");
-    assertThat(fleet.runCommand("inspect", "--type=cart").stdout()).isEqualTo("Listed 0 cells.\n");
+    assertThat(fleet.runCommand("inspect", "--type=cart").stderr()).contains("--type 'cart'");
     assertThat(fleet.runCommand("inspect", "--id-prefix=a/").stdout())
         .contains("notebook/\"a/b\\u001B[2J\"");
     assertThat(fleet.runCommand("inspect", "notebook/absent").stderr()).contains("does not exist");

@@ -17,8 +17,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
@@ -38,22 +38,12 @@ public final class CellSelection {
       description = "Only these cells.")
   private List<String> names = new ArrayList<>();
 
-  @Option(
-      names = "--type",
-      paramLabel = "TYPE",
-      split = ",",
-      showDefaultValue = Visibility.NEVER,
-      description = "Only cells of these types.")
-  private List<String> types = new ArrayList<>();
-
-  @Option(
-      names = "--id-prefix",
-      paramLabel = "TEXT",
-      description = "Only cells whose id starts with this.")
-  private String idPrefix = "";
+  @Mixin private CellFilterOptions filterOptions;
 
   public boolean isUnrestricted() {
-    return names.isEmpty() && types.stream().allMatch(String::isEmpty) && idPrefix.isEmpty();
+    return names.isEmpty()
+        && filterOptions.getTypes().isEmpty()
+        && filterOptions.getIdPrefix().isEmpty();
   }
 
   /** Returns whether a chosen cell may have a given type. */
@@ -61,29 +51,25 @@ public final class CellSelection {
     Set<String> namedTypes = parseNames().stream().map(CellId::type).collect(Collectors.toSet());
     return cellType ->
         (namedTypes.isEmpty() || namedTypes.contains(cellType))
-            && (types.stream().allMatch(String::isEmpty) || types.contains(cellType));
+            && filterOptions.matchesType(cellType);
   }
 
   public Predicate<CellId> createCellFilter() {
     Set<CellId> namedCells = parseNames();
-    Predicate<String> typeFilter = createTypeFilter();
     return cell ->
         (namedCells.isEmpty() || namedCells.contains(cell))
-            && typeFilter.test(cell.type())
-            && cell.id().startsWith(idPrefix);
+            && filterOptions.matchesCell(cell.type(), cell.id());
   }
 
   public SelectionMatches createMatches() {
-    return new SelectionMatches(
-        createCellFilter(),
-        parseNames(),
-        types.stream().filter(type -> !type.isEmpty()).collect(Collectors.toSet()));
+    return new SelectionMatches(createCellFilter(), parseNames(), filterOptions.getTypes());
   }
 
   /** Returns the arguments in a form that does not depend on their order. */
   public String formatArguments() {
+    String idPrefix = filterOptions.getIdPrefix();
     return Streams.concat(
-            types.stream().sorted().distinct().map(type -> "--type " + type),
+            filterOptions.getTypes().stream().map(type -> "--type " + type),
             idPrefix.isEmpty() ? Stream.empty() : Stream.of("--id-prefix " + idPrefix),
             names.stream().sorted().distinct())
         .collect(Collectors.joining(" "));
@@ -92,6 +78,7 @@ public final class CellSelection {
   /** Passes the chosen cells to {@code handler}, and then fails if a named cell does not exist. */
   public void scanCells(BucketOptions bucket, CellScanner.RangeHandler handler) {
     Set<CellId> namedCells = parseNames();
+    filterOptions.checkTypesExist(bucket);
     Set<CellId> foundCells = new HashSet<>();
     Predicate<CellId> filter = createCellFilter();
     scanRanges(

@@ -41,14 +41,7 @@ public final class InspectCommand implements Runnable {
 
   @Mixin private BucketOptions bucket;
 
-  @Option(names = "--type", paramLabel = "TYPE", description = "List only cells of this type.")
-  private @Nullable String type;
-
-  @Option(
-      names = "--id-prefix",
-      paramLabel = "TEXT",
-      description = "List only cells whose id starts with this.")
-  private @Nullable String idPrefix;
+  @Mixin private CellFilterOptions filter;
 
   @Option(
       names = "--owner",
@@ -84,6 +77,7 @@ public final class InspectCommand implements Runnable {
           spec.commandLine(), "--limit is %d, expected at least 1".formatted(limit));
     }
     if (cellName == null) {
+      filter.checkTypesExist(bucket);
       bucket.scanCells(ShardId.ROOT.getHashRange(), this::printRows);
       output.printProgress("Listed %d cells.".formatted(printedCount));
     } else {
@@ -122,8 +116,7 @@ public final class InspectCommand implements Runnable {
   }
 
   private boolean matchesFilters(CellSummary cell) {
-    return (type == null || type.equals(cell.type()))
-        && (idPrefix == null || cell.id().startsWith(idPrefix))
+    return filter.matchesCell(cell.type(), cell.id())
         && (ownerNodeId == null || ownerNodeId.equals(cell.owner()))
         && (minSizeBytes == null || cell.sizeBytes() >= minSizeBytes)
         && (!pendingOnly || cell.hasPendingWork());
