@@ -6,7 +6,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ObjectArrays;
+import com.google.protobuf.ByteString;
 import io.cellfleet.cli.dev.DevPorts;
+import io.cellfleet.core.proto.FleetRecord;
+import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.store.LocalStore;
 import io.cellfleet.store.LocalStoreConfig;
 import java.io.IOException;
@@ -22,6 +25,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,6 +34,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code init}, and nodes with its tokens on the right prefix and on others. */
 @Timeout(240)
@@ -48,6 +55,7 @@ class FleetIdIT {
 
   @AutoClose private LocalStore store;
   private final List<Node> nodes = new ArrayList<>();
+  private List<String> nodeFlags = List.of();
 
   @BeforeEach
   void startStore() throws IOException {
@@ -119,6 +127,84 @@ class FleetIdIT {
         .contains("already has fleet id " + getFleetId(token));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"--listen", "--peer-listen", "--admin-listen"})
+  void refusesListenerBeyondLoopbackWithoutFleetId(String flag) throws IOException {
+    nodeFlags = List.of(flag + "=0.0.0.0:0");
+
+    assertRefusal(
+        "shop",
+        Map.of(API_TOKEN, "plain-secret", "CELLFLEET_ADMIN_TOKEN", "plain-secret"),
+        flag + " 0.0.0.0 is not a loopback address, so " + API_TOKEN + " must be a token from");
+  }
+
+  @Test
+  void plainCopyWithSameNameServesOnlyAfterInit() throws Exception {
+    Map<String, String> tokens = initializeFleet("shop");
+    String token = tokens.get(API_TOKEN);
+    assertThat(addItem(startNode("shop", tokens), token).statusCode()).isEqualTo(200);
+    killNodes();
+
+    moveToOtherStore();
+
+    assertRefusal("shop", tokens, "is a copy of the bucket of fleet " + getFleetId(token));
+    assertThat(runOnPrefix(tokens, "init", "shop", "--fleet-id=" + getFleetId(token)).exitCode())
+        .isZero();
+    assertThat(runOnPrefix(tokens, "tasks", "shop", "status").stdout()).contains("is a copy");
+    assertThat(addItem(startNode("shop", tokens), token).headers().firstValue("Cell-Version"))
+        .hasValue("2");
+    assertThat(runOnPrefix(tokens, "tasks", "shop", "resume").stdout()).contains("enabled");
+  }
+
+  @Test
+  void initGivesPlainCopyAnotherId() throws Exception {
+    String id = getFleetId(initializeFleet("shop").get(API_TOKEN));
+
+    moveToOtherStore();
+
+    String copyId = getFleetId(initializeFleet("shop").get(API_TOKEN));
+    assertThat(copyId).isNotEqualTo(id);
+    assertThat(getFleetId(initializeFleet("shop").get(API_TOKEN))).isEqualTo(copyId);
+  }
+
+  @Test
+  void nodeAddsOriginToIdOfPreviousRelease() throws Exception {
+    String id = "0123456789abcdef";
+    Map<String, String> tokens = Map.of(API_TOKEN, "cf_" + id + "_secret");
+    ByteString record = Frames.encode("fleet", FleetRecord.newBuilder().setId(id).build());
+    putObject("shop/fleet", record.toByteArray());
+    startNode("shop", tokens);
+    killNodes();
+
+    moveToOtherStore();
+
+    assertRefusal("shop", tokens, "is a copy of the bucket of fleet " + id);
+  }
+
+  /** Replaces {@code store} by one that has a copy of each object. */
+  private void moveToOtherStore() throws Exception {
+    try (LocalStore original = store) {
+      startStore();
+      URI bucketUrl = original.getEndpoint().resolve("/cellfleet/");
+      var listing = HttpRequest.newBuilder(bucketUrl.resolve("/cellfleet?list-type=2")).build();
+      Matcher keys =
+          Pattern.compile("<Key>(.*?)</Key>")
+              .matcher(client.send(listing, BodyHandlers.ofString()).body());
+      while (keys.find()) {
+        var request = HttpRequest.newBuilder(bucketUrl.resolve(keys.group(1))).build();
+        putObject(keys.group(1), client.send(request, BodyHandlers.ofByteArray()).body());
+      }
+    }
+  }
+
+  private void putObject(String key, byte[] body) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(store.getEndpoint().resolve("/cellfleet/" + key))
+            .PUT(BodyPublishers.ofByteArray(body))
+            .build();
+    assertThat(client.send(request, BodyHandlers.discarding()).statusCode()).isEqualTo(200);
+  }
+
   private Map<String, String> initializeFleet(String prefix) {
     CommandResult result = runOnPrefix(Map.of(), "init", prefix);
     assertThat(result.exitCode()).as(result.stderr()).isZero();
@@ -168,7 +254,12 @@ class FleetIdIT {
             "--bucket=s3://cellfleet/" + prefix,
             "--endpoint=" + store.getEndpoint(),
             "--listen=" + ports.getCellUrl(0).getPort(),
+            "--advertise-host=127.0.0.1",
             "--warm-up=0");
+    for (String flag : nodeFlags) {
+      String name = flag.substring(0, flag.indexOf('=') + 1);
+      builder.command().replaceAll(argument -> argument.startsWith(name) ? flag : argument);
+    }
     builder.environment().putAll(tokens);
     builder.environment().put("JAVA_OPTS", "-Xmx128m");
     Path logFile = directory.resolve(nodeId + ".log");

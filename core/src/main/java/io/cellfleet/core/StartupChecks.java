@@ -17,8 +17,11 @@ import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.schema.RunningVersionCheck;
 import io.cellfleet.core.storage.schema.SchemaHistory;
 import io.cellfleet.core.storage.schema.SchemaStore;
+import io.cellfleet.core.storage.settings.OriginStore;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Decides whether a process may join the fleet of a bucket, and initializes an empty bucket. It
@@ -42,13 +45,29 @@ final class StartupChecks {
 
   /** Completes with whether the fleet is finalized, or fails with the reason for a refusal. */
   CompletableFuture<Boolean> checkBucket(FleetTokens tokens, String bucketLocation) {
-    // This check comes first, so that the node writes nothing to a mistyped prefix.
+    var origins = new OriginStore(scope, bucket, bucketLocation);
+    // This check comes first, so that the node writes nothing to a mistyped prefix or a copy.
     return new FleetIdStore(bucket)
-        .checkTokens(tokens, bucketLocation)
-        .thenCompose(_ -> checkStoreAndFleet());
+        .checkTokens(tokens, origins)
+        .thenCompose(storedId -> checkStoreAndFleet(() -> recordOrigin(origins, storedId)));
   }
 
-  private CompletableFuture<Boolean> checkStoreAndFleet() {
+  /** It precedes the first lease, beside which absent settings would count as deleted. */
+  private CompletableFuture<?> recordOrigin(
+      OriginStore origins, Optional<FleetIdStore.StoredId> storedId) {
+    if (origins.location().isEmpty()) {
+      return completedFuture(null);
+    }
+    return origins
+        .createIfAbsent()
+        .thenCompose(origin ->
+            storedId.isEmpty()
+                ? completedFuture(null)
+                : new FleetIdStore(bucket).addOrigin(storedId.get().record(), origin));
+  }
+
+  private CompletableFuture<Boolean> checkStoreAndFleet(
+      Supplier<CompletableFuture<?>> originRecorder) {
     // Start these checks now, concurrently with BucketProbe, which takes more round trips than they
     // do.
     List<String> cellTypes = SchemaHistory.listCellTypes(config.schema().getMembersList());
@@ -77,6 +96,7 @@ final class StartupChecks {
         .thenAccept(probeKey -> scope.spawn(bucket.deleteKeys(List.of(probeKey))))
         .thenCompose(_ -> deletionPermitted)
         .thenCompose(_ -> compatible)
+        .thenCompose(_ -> originRecorder.get())
         .thenCompose(_ -> initialized)
         .thenCompose(exists ->
             exists

@@ -3,6 +3,7 @@ package io.cellfleet.cli.converter;
 import java.time.Duration;
 import java.util.Map;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
 
 /** Parses a duration such as {@code 150ms} or {@code 1.5s}. Applies to every Duration option. */
 public final class DurationConverter implements ITypeConverter<Duration> {
@@ -29,6 +30,11 @@ public final class DurationConverter implements ITypeConverter<Duration> {
 
   @Override
   public Duration convert(String text) {
+    // Other tools read M as months, and a retention of one minute would forget data for good.
+    if (text.strip().matches("[\\d.\\s]+M")) {
+      throw new TypeConversionException(
+          "'%s' is ambiguous; write m for minutes, or d for days".formatted(text));
+    }
     return Duration.ofNanos(NANOSECONDS.parseQuantity(text));
   }
 }

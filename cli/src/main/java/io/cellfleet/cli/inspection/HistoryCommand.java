@@ -53,6 +53,7 @@ public final class HistoryCommand implements Runnable {
             "%s holds no fleet; check the prefix in --bucket, or start a node first"
                 .formatted(connection.getLocation()));
       }
+      new SettingsRepair(connection).checkIntact();
       retention.ifPresent(duration -> setRetention(connection, duration));
       HistoryStatus status = connection.callBucket(HistoryStatus::readStatus);
       output.printResult(HistoryJson.describeStatus(status), formatStatus(status));

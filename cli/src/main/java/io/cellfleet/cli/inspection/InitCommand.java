@@ -3,11 +3,14 @@ package io.cellfleet.cli.inspection;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.operator.Output;
 import io.cellfleet.core.storage.fleet.FleetIdStore;
+import io.cellfleet.core.storage.fleet.FleetIdStore.StoredId;
 import io.cellfleet.core.storage.fleet.FleetTokens;
+import io.cellfleet.core.storage.settings.OriginStore;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -21,7 +24,7 @@ import picocli.CommandLine.Spec;
     name = "init",
     description = {
       "Gives a bucket's prefix a fleet id, unless it has one, and prints new tokens with that id.",
-      "A node with such a token refuses to start on any other prefix. Safe beside a running fleet."
+      "A node with such a token refuses to start on any other prefix, or on a copy. On a copy, init replaces the original's id, which makes it a separate fleet. Safe beside a running fleet."
     })
 public final class InitCommand implements Runnable {
   /** The output of {@code --json}. {@code tokens} maps each environment variable to its value. */
@@ -34,7 +37,7 @@ public final class InitCommand implements Runnable {
       names = "--fleet-id",
       paramLabel = "ID",
       description =
-          "Gives a restored backup the id of the fleet that it replaces, so that this fleet's tokens (cf_ID_...) stay valid. Prints no tokens.")
+          "Gives a backup or another copy the id of the fleet that it replaces, so that this fleet's tokens (cf_ID_...) stay valid. Prints no tokens.")
   private @Nullable String adoptedId;
 
   @Mixin private Output output;
@@ -61,11 +64,15 @@ public final class InitCommand implements Runnable {
 
   private void printTokens(BucketConnection connection) {
     String newId = HexFormat.of().toHexDigits(random.nextLong());
-    String id = createIfAbsent(connection, newId);
+    Optional<String> copiedId =
+        FleetIdCheck.findStoredId(connection).filter(StoredId::isCopy).map(StoredId::getId);
+    String id = assignId(connection, newId);
     String state =
         !id.equals(newId)
             ? "already has"
-            : connection.isUninitialized() ? "holds no data yet, and now has" : "now has";
+            : copiedId.isPresent()
+                ? "was a copy of fleet %s, and is now separate with".formatted(copiedId.get())
+                : connection.isUninitialized() ? "holds no data yet, and now has" : "now has";
     spec.commandLine()
         .getErr()
         .printf(
@@ -87,7 +94,7 @@ public final class InitCommand implements Runnable {
           "%s holds no fleet or backup, which --fleet-id requires; check the prefix in --bucket"
               .formatted(connection.getLocation()));
     }
-    String storedId = createIfAbsent(connection, id);
+    String storedId = assignId(connection, id);
     if (!storedId.equals(id)) {
       throw new CommandException(
           "%s already has fleet id %s, expected none or --fleet-id %s"
@@ -98,7 +105,9 @@ public final class InitCommand implements Runnable {
         "%s has fleet id %s.".formatted(connection.getLocation(), id));
   }
 
-  private static String createIfAbsent(BucketConnection connection, String id) {
-    return connection.callBucket((_, bucket) -> new FleetIdStore(bucket).createIfAbsent(id));
+  private static String assignId(BucketConnection connection, String id) {
+    return connection.callBucket((scope, bucket) ->
+        new FleetIdStore(bucket)
+            .assignId(id, new OriginStore(scope, bucket, connection.getLocation().toString())));
   }
 }

@@ -3,6 +3,7 @@ package io.cellfleet.cli.inspection;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.operator.Output;
 import io.cellfleet.core.proto.FleetSettings;
+import io.cellfleet.core.storage.history.HistorySettings;
 import io.cellfleet.core.storage.reader.BucketReader;
 import io.cellfleet.core.storage.settings.SettingsStore;
 import java.time.Duration;
@@ -19,7 +20,8 @@ import picocli.CommandLine.Spec;
     name = "settings",
     description = {
       "Shows or changes the settings that all nodes of a fleet share.",
-      "They are stored in the bucket, and running nodes apply a change within a minute."
+      "They are stored in the bucket, and running nodes apply a change within a minute.",
+      "A change also rebuilds damaged or deleted settings. That keeps the history, and pauses tasks."
     })
 public final class SettingsCommand implements Runnable {
   /** The output of {@code --json}. */
@@ -72,13 +74,7 @@ public final class SettingsCommand implements Runnable {
             "%s holds no fleet; check the prefix in --bucket, or start a node first"
                 .formatted(connection.getLocation()));
       }
-      FleetSettings settings =
-          connection.callBucket((scope, store) -> {
-            var settingsStore = new SettingsStore(scope, store);
-            return keyRetention == null && erasurePeriod == null
-                ? settingsStore.readSettings()
-                : settingsStore.updateSettings(this::applyOptions);
-          });
+      FleetSettings settings = readOrUpdateSettings(connection);
       Duration retention = SettingsStore.getKeyRetention(settings);
       Duration period = SettingsStore.getErasurePeriod(settings);
       output.printResult(
@@ -86,6 +82,30 @@ public final class SettingsCommand implements Runnable {
           "Key retention: %s%nErasure period: %s"
               .formatted(formatDuration(retention), formatDuration(period)));
     }
+  }
+
+  private FleetSettings readOrUpdateSettings(BucketConnection connection) {
+    var repair = new SettingsRepair(connection);
+    if (keyRetention == null && erasurePeriod == null) {
+      repair.checkIntact();
+      return connection.callBucket(
+          (scope, store) -> new SettingsStore(scope, store).readSettings());
+    }
+    if (repair.findDamage().isEmpty()) {
+      return connection.callBucket(
+          (scope, store) -> new SettingsStore(scope, store).updateSettings(this::applyOptions));
+    }
+    FleetSettings settings = repair.rebuildSettings(this::applyOptions);
+    command
+        .commandLine()
+        .getErr()
+        .printf(
+            "Rebuilt the damaged object settings. Tasks are paused until `cellfleet tasks resume`. %s%n",
+            settings.getHistoryId() == 0
+                ? "The bucket has no history, so history is off."
+                : "The history is kept for %dd until `cellfleet history set-retention`."
+                    .formatted(HistorySettings.MAX_RETENTION.toDays()));
+    return settings;
   }
 
   private void applyOptions(FleetSettings.Builder settings) {

@@ -2,8 +2,9 @@ package io.cellfleet.cli.inspection;
 
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.cli.operator.Output;
+import io.cellfleet.core.proto.BucketOrigin;
 import io.cellfleet.core.proto.FleetSettings;
-import io.cellfleet.core.storage.reader.BucketReader;
+import io.cellfleet.core.storage.settings.OriginStore;
 import io.cellfleet.core.storage.settings.SettingsStore;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,29 +38,32 @@ public final class TasksCommand implements Runnable {
   public void run() {
     try (BucketConnection connection = bucket.openConnection()) {
       String location = connection.getLocation().toString();
-      // A backup has no lease until a node has started on it, but it has settings.
-      if (connection
-              .callBucket((scope, store) -> new SettingsStore(scope, store).readSettings())
-              .equals(FleetSettings.getDefaultInstance())
-          && !connection.callReader(BucketReader::containsAnyLease)) {
+      new SettingsRepair(connection).checkIntact();
+      if (connection.isUninitialized()) {
         throw new CommandException(
             "%s holds no fleet or backup; check the prefix in --bucket".formatted(location));
       }
+      BucketOrigin origin =
+          connection.callBucket((scope, store) -> {
+            var origins = new OriginStore(scope, store, location);
+            return action == Action.RESUME ? origins.createIfAbsent() : origins.readOrigin();
+          });
       FleetSettings settings =
           connection.callBucket(
-              (scope, store) -> applyAction(new SettingsStore(scope, store), location));
-      Optional<String> pauseReason = SettingsStore.findTaskPauseReason(settings, location);
+              (scope, store) -> applyAction(new SettingsStore(scope, store), origin));
+      Optional<String> pauseReason = SettingsStore.findTaskPauseReason(settings, origin);
       output.printResult(
           new Status(pauseReason.isPresent()), pauseReason.orElse("Tasks are enabled"));
     }
   }
 
-  private CompletableFuture<FleetSettings> applyAction(SettingsStore store, String location) {
+  private CompletableFuture<FleetSettings> applyAction(SettingsStore store, BucketOrigin origin) {
     return switch (action) {
       case STATUS -> store.readSettings();
       case PAUSE -> store.updateSettings(settings -> settings.setTasksPaused(true));
       case RESUME ->
-          store.updateSettings(settings -> settings.clearTasksPaused().setTaskBucket(location));
+          store.updateSettings(
+              settings -> SettingsStore.assignTasks(settings.clearTasksPaused(), origin));
     };
   }
 }

@@ -1,6 +1,8 @@
 package io.cellfleet.cli.node;
 
+import com.google.common.collect.ImmutableMap;
 import io.cellfleet.core.base.tenant.Tenants;
+import io.cellfleet.core.storage.fleet.FleetTokens;
 import io.cellfleet.server.ServerConfig;
 import io.cellfleet.server.eventloop.PauseDetector;
 import io.cellfleet.server.http.ApiCertificate;
@@ -17,6 +19,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
@@ -93,6 +97,22 @@ final class ListenerOptions extends OptionGroup {
   /** For tests whose subject is not an overload, which a saturated machine would otherwise fail. */
   @Option(names = "--no-load-shedding", hidden = true)
   boolean isLoadSheddingDisabled;
+
+  /**
+   * Refuses a listener beyond loopback unless the tokens in {@code environment} have a fleet id.
+   */
+  void checkFleetId(Map<String, String> environment) {
+    Optional<String> problem = FleetTokens.findMissingId(environment);
+    ImmutableMap.of(
+            "--listen", cellAddress, "--admin-listen", adminAddress, "--peer-listen", peerAddress)
+        .forEach((flag, address) -> {
+          if (problem.isPresent() && !address.getAddress().isLoopbackAddress()) {
+            throw new IllegalArgumentException(
+                "%s %s is not a loopback address, so %s"
+                    .formatted(flag, address.getHostString(), problem.get()));
+          }
+        });
+  }
 
   @Nullable ApiCertificate loadCertificate() throws IOException {
     if (certificateFile != null && keyFile != null) {

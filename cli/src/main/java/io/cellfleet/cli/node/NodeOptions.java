@@ -129,6 +129,9 @@ final class NodeOptions extends OptionGroup {
         nodeId);
     String host = listeners.resolvePeerHost();
     String cellHost = listeners.resolveCellHost();
+    if (!ignoresFleetId) {
+      listeners.checkFleetId(System.getenv());
+    }
     MemoryPlan memoryPlan = createMemoryPlan();
     Tuning tuning = createTuning();
     checkOption(

@@ -21,7 +21,7 @@ class ConvertersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "2", "-1s", "s", "2 weeks", "99999999999h"})
+  @ValueSource(strings = {"", "2", "-1s", "s", "2 weeks", "99999999999h", "1M", "1.5 M", "1mo"})
   void rejectsInvalidDuration(String text) {
     assertRejected(new DurationConverter(), text);
   }

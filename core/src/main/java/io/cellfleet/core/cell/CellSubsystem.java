@@ -41,6 +41,7 @@ import io.cellfleet.core.shard.ownership.OwnershipSubsystem;
 import io.cellfleet.core.shard.recovery.RecoverySubsystem;
 import io.cellfleet.core.storage.StorageSubsystem;
 import io.cellfleet.core.storage.restore.RestoreRecordStore;
+import io.cellfleet.core.storage.settings.OriginStore;
 import io.cellfleet.core.storage.state.PendingWork;
 import java.time.Duration;
 
@@ -139,7 +140,8 @@ public final class CellSubsystem {
 
     var continuations = new ContinuationRunner(scope, router, failures);
     var taskGate =
-        new TaskGate(scope, storage.settings, bucketLocation, storage.lease::isFleetFinalized);
+        new TaskGate(
+            scope, storage.settings, new OriginStore(scope, storage.bucket, bucketLocation));
     tasks =
         new TaskDispatcher(
             context, membership, router, taskGate, failures, activity.monitor.getMethods());

@@ -5,8 +5,16 @@ import java.util.List;
 
 /** The outcome of one attempt of a {@link StoreRequest}. */
 public sealed interface StoreResult {
-  /** A GET succeeded. */
-  record Found(ByteString body, String etag) implements StoreResult {}
+  /**
+   * A GET succeeded.
+   *
+   * @param modifiedSeconds the {@code Last-Modified} date in seconds since the epoch, or 0
+   */
+  record Found(ByteString body, String etag, long modifiedSeconds) implements StoreResult {
+    public Found(ByteString body, String etag) {
+      this(body, etag, /* modifiedSeconds= */ 0);
+    }
+  }
 
   /** A PUT was applied. */
   record Stored(String etag) implements StoreResult {}

@@ -140,7 +140,10 @@ final class ResponseDecoder {
       body = body.substring((int) Math.min(offset, body.size()));
     }
     var found =
-        new StoreResult.Found(body.substring(0, Math.min(length, body.size())), getEtag(response));
+        new StoreResult.Found(
+            body.substring(0, Math.min(length, body.size())),
+            getEtag(response),
+            response.headers().getTimeMillis(HttpHeaderNames.LAST_MODIFIED, 0) / 1000);
     return Frames.hasHeader(response.body())
         ? new Complete(found)
         : new Outcome.UnverifiedGet(key, found);

@@ -44,8 +44,22 @@ abstract class ObjectStoreContract {
   /** Sends the requests concurrently and returns their responses in the same order. */
   abstract List<StoreResponse> sendConcurrently(List<StoreRequest> requests);
 
+  /** Returns the result without its modification date. */
   StoreResult sendRequest(StoreRequest request) {
-    return sendConcurrently(List.of(request)).getFirst().result();
+    StoreResult result = sendConcurrently(List.of(request)).getFirst().result();
+    return result instanceof Found found ? new Found(found.body(), found.etag()) : result;
+  }
+
+  @Test
+  void returnsModificationDate() {
+    long startSeconds = sendConcurrently(List.of(new Get("dated"))).getFirst().dateSeconds();
+    sendRequest(new Create("dated", FIRST));
+
+    StoreResponse response = sendConcurrently(List.of(new Get("dated"))).getFirst();
+
+    // A store may update its Date header only once a second.
+    assertThat(((Found) response.result()).modifiedSeconds())
+        .isBetween(startSeconds - 1, response.dateSeconds() + 60);
   }
 
   @ParameterizedTest

@@ -31,7 +31,7 @@ public final class Messages {
   }
 
   static String describeResult(StoreResult result) {
-    return result instanceof StoreResult.Found(ByteString body, String etag)
+    return result instanceof StoreResult.Found(ByteString body, String etag, _)
         ? "Found[bytes=%d, etag=%s]".formatted(body.size(), etag)
         : result.toString();
   }

@@ -3,46 +3,53 @@ package io.cellfleet.core.cell.wakeup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.proto.BucketOrigin;
 import io.cellfleet.core.proto.FleetSettings;
+import io.cellfleet.core.storage.settings.OriginStore;
 import io.cellfleet.core.storage.settings.SettingsPoller;
 import io.cellfleet.core.storage.settings.SettingsStore;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether this fleet may start tasks, so that a copy of a bucket does not repeat the
  * external effects of the original.
  *
- * <p>Invariant: no task starts unless the settings have been read, do not pause tasks, and name
- * this node's bucket. A finalized fleet records its bucket even if it has no task yet, because an
- * alarm or message in a copy may schedule the first one. A copy under another name or prefix is
- * thus recognized, whichever tool has made it. The node's event loop owns each instance.
+ * <p>Invariant: no task starts unless the settings have been read, do not pause tasks, and record
+ * the {@linkplain OriginStore origin} of this node's bucket. A fleet records it even if it has no
+ * task yet, because an alarm or message in a copy may schedule the first one. A copy is thus
+ * recognized, whichever tool has made it. The node's event loop owns each instance.
  */
 public final class TaskGate {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
 
   private final TaskScope scope;
   private final SettingsPoller settings;
-  private final String bucketLocation;
+  private final OriginStore origins;
+
+  /** Null until it has been read. */
+  private @Nullable BucketOrigin origin;
+
+  private CompletableFuture<Void> originCheck = completedFuture(null);
   private CompletableFuture<Void> refresh = completedFuture(null);
   private long refreshNanos;
 
-  /** {@code bucketLocation} is empty for a store whose bucket has no name. */
-  public TaskGate(
-      TaskScope scope,
-      SettingsPoller settings,
-      String bucketLocation,
-      BooleanSupplier fleetFinalized) {
+  /** The location of {@code origins} is empty for a store whose bucket has no name. */
+  public TaskGate(TaskScope scope, SettingsPoller settings, OriginStore origins) {
     this.scope = scope;
     this.settings = settings;
-    this.bucketLocation = bucketLocation;
+    this.origins = origins;
+    if (origins.location().isEmpty()) {
+      origin = BucketOrigin.getDefaultInstance();
+      return;
+    }
+    // After a mismatch the origin is read again, because `tasks resume` may have created it.
     settings.addListener(current -> {
-      if (current.getTaskBucket().isEmpty()
-          && !bucketLocation.isEmpty()
-          && fleetFinalized.getAsBoolean()) {
-        scope.spawn(recordBucket());
+      if (!isAssigned(current) && originCheck.isDone()) {
+        originCheck = origins.readOrigin().thenCompose(this::adoptOrigin);
+        scope.spawn(originCheck);
       }
     });
   }
@@ -50,9 +57,7 @@ public final class TaskGate {
   /** Returns whether a task may start. If not, the settings are soon read again. */
   boolean checkOpen() {
     FleetSettings current = settings.findSettings().orElse(null);
-    if (current != null
-        && !current.getTasksPaused()
-        && current.getTaskBucket().equals(bucketLocation)) {
+    if (current != null && !current.getTasksPaused() && isAssigned(current)) {
       return true;
     }
     if (current != null && refresh.isDone() && scope.hasElapsed(refreshNanos, REFRESH_INTERVAL)) {
@@ -65,16 +70,32 @@ public final class TaskGate {
 
   /** Returns the reason if tasks stay paused until an operator resumes them. */
   Optional<String> findPauseReason() {
-    return settings
-        .findSettings()
-        .flatMap(current -> SettingsStore.findTaskPauseReason(current, bucketLocation));
+    return Optional.ofNullable(origin)
+        .flatMap(known ->
+            settings
+                .findSettings()
+                .flatMap(current -> SettingsStore.findTaskPauseReason(current, known)));
   }
 
-  private CompletableFuture<Void> recordBucket() {
+  private boolean isAssigned(FleetSettings current) {
+    return current.getTaskBucket().equals(origins.location())
+        && current.getTaskOrigin().equals(origin);
+  }
+
+  private CompletableFuture<Void> adoptOrigin(BucketOrigin storedOrigin) {
+    origin = storedOrigin;
+    if (settings.findSettings().filter(current -> isUnassigned(current, storedOrigin)).isEmpty()) {
+      return completedFuture(null);
+    }
     return settings.updateSettings(draft -> {
-      if (draft.getTaskBucket().isEmpty()) {
-        draft.setTaskBucket(bucketLocation);
+      if (isUnassigned(draft.build(), storedOrigin)) {
+        SettingsStore.assignTasks(draft, storedOrigin);
       }
     });
+  }
+
+  private static boolean isUnassigned(FleetSettings current, BucketOrigin origin) {
+    return !SettingsStore.hasTaskOrigin(current)
+        && !SettingsStore.belongsToOtherBucket(current, origin);
   }
 }

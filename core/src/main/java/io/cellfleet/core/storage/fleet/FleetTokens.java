@@ -1,10 +1,12 @@
 package io.cellfleet.core.storage.fleet;
 
 import com.google.common.collect.ImmutableSortedMap;
+import io.cellfleet.core.storage.fleet.FleetIdStore.StoredId;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -20,8 +22,11 @@ import java.util.regex.Pattern;
 public record FleetTokens(SortedMap<String, String> idsByVariable) {
   public static final FleetTokens NONE = new FleetTokens(ImmutableSortedMap.of());
 
+  private static final String API_VARIABLE = "CELLFLEET_API_TOKEN";
+  private static final String ADMIN_VARIABLE = "CELLFLEET_ADMIN_TOKEN";
+
   public static final List<String> VARIABLES =
-      List.of("CELLFLEET_API_TOKEN", "CELLFLEET_ADMIN_TOKEN", "CELLFLEET_METRICS_TOKEN");
+      List.of(API_VARIABLE, ADMIN_VARIABLE, "CELLFLEET_METRICS_TOKEN");
 
   public static final Pattern ID_FORMAT = Pattern.compile("[0-9a-f]{16}");
 
@@ -51,20 +56,50 @@ public record FleetTokens(SortedMap<String, String> idsByVariable) {
     return "cf_" + fleetId + "_" + HexFormat.of().formatHex(secret);
   }
 
+  /**
+   * Returns why a node with {@code environment} must not listen beyond loopback. A client of such a
+   * node could reach another fleet, and only a token with an id makes that fleet refuse it. A token
+   * without an id is valid beside one that has it, so that a running fleet can rotate.
+   */
+  public static Optional<String> findMissingId(Map<String, String> environment) {
+    Set<String> identified = readEnvironment(environment).idsByVariable().keySet();
+    for (String primary : List.of(API_VARIABLE, ADMIN_VARIABLE)) {
+      List<String> pair = List.of(primary, primary + "_SECONDARY");
+      if (pair.stream().anyMatch(name -> !environment.getOrDefault(name, "").isBlank())
+          && pair.stream().noneMatch(identified::contains)) {
+        return Optional.of(
+            "%s must be a token from 'cellfleet init'. To upgrade a running fleet, move the current token to %1$s_SECONDARY"
+                .formatted(primary));
+      }
+    }
+    return identified.isEmpty()
+        ? Optional.of(
+            "%s and %s must be set to the tokens that 'cellfleet init' prints"
+                .formatted(API_VARIABLE, ADMIN_VARIABLE))
+        : Optional.empty();
+  }
+
   /** Returns why these tokens must not be used on {@code location}, which has {@code storedId}. */
-  public Optional<String> findMismatch(String location, Optional<String> storedId) {
+  public Optional<String> findMismatch(String location, Optional<StoredId> storedId) {
+    Optional<String> validId = storedId.filter(stored -> !stored.isCopy()).map(StoredId::getId);
     return idsByVariable.entrySet().stream()
-        .filter(token -> !storedId.equals(Optional.of(token.getValue())))
+        .filter(token -> !validId.equals(Optional.of(token.getValue())))
         .findFirst()
         .map(token ->
             "%s is a token of fleet %s, but %s %s"
-                .formatted(
-                    token.getKey(),
-                    token.getValue(),
-                    location,
-                    storedId
-                        .map(id -> "holds fleet " + id + ". Check --bucket and the tokens")
-                        .orElse(
-                            "has no fleet id. Check --bucket. If it is a backup, run 'cellfleet init' on it: with --fleet-id if it replaces that fleet, and without for a separate one")));
+                .formatted(token.getKey(), token.getValue(), location, describeBucket(storedId)));
+  }
+
+  private static String describeBucket(Optional<StoredId> storedId) {
+    String advice =
+        "run 'cellfleet init' on it: with --fleet-id if it replaces that fleet, and without for a separate one";
+    if (storedId.isEmpty()) {
+      return "has no fleet id. Check --bucket. If it is a backup, " + advice;
+    }
+    String id = storedId.get().getId();
+    return storedId.get().isCopy()
+        ? "is a copy of the bucket of fleet %s. Check --bucket and --endpoint. To use the copy, %s"
+            .formatted(id, advice)
+        : "holds fleet %s. Check --bucket and the tokens".formatted(id);
   }
 }

@@ -68,8 +68,8 @@ public final class SettingsPoller {
         }),
         corruption ->
             logger.error(
-                "Cannot read the fleet's settings: {}. Delete the object, and repeat `cellfleet"
-                    + " settings`",
-                corruption.getMessage()));
+                "Cannot read the fleet's settings: {}; {}",
+                corruption.getMessage(),
+                SettingsStore.REPAIR_ADVICE));
   }
 }

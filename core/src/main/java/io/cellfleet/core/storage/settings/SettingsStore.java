@@ -2,12 +2,21 @@ package io.cellfleet.core.storage.settings;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.async.TaskScope;
+import io.cellfleet.core.proto.BucketOrigin;
 import io.cellfleet.core.proto.FleetSettings;
+import io.cellfleet.core.proto.RecordedSchema;
+import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CasResult;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
+import io.cellfleet.core.storage.bucket.FormatVersion;
+import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.bucket.Versioned;
+import io.cellfleet.core.storage.lease.LeaseStore;
+import io.cellfleet.core.storage.schema.SchemaStore;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -15,9 +24,15 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Reads and writes the object {@code settings}. While it is absent, the defaults apply. */
+/**
+ * Reads and writes the object {@code settings}. The defaults apply until it is created. Once the
+ * bucket has an {@linkplain OriginStore origin}, its absence is damage, because the defaults would
+ * delete the history, forget keys and resume tasks.
+ */
 public record SettingsStore(TaskScope scope, Bucket bucket) {
   public static final String KEY = "settings";
+  public static final String REPAIR_ADVICE =
+      "restore its last intact version, or rebuild it with `cellfleet settings --key-retention DURATION`";
   public static final Duration DEFAULT_KEY_RETENTION = Duration.ofHours(24);
   public static final Duration MAX_KEY_RETENTION = Duration.ofDays(30);
 
@@ -38,13 +53,30 @@ public record SettingsStore(TaskScope scope, Bucket bucket) {
         : DEFAULT_KEY_RETENTION;
   }
 
-  /** Returns why the nodes of {@code bucketLocation} start no task, if they do not. */
-  public static Optional<String> findTaskPauseReason(
-      FleetSettings settings, String bucketLocation) {
+  /** Returns whether {@code settings} were copied from a bucket other than {@code origin}. */
+  public static boolean belongsToOtherBucket(FleetSettings settings, BucketOrigin origin) {
+    return hasTaskOrigin(settings)
+        ? !settings.getTaskOrigin().equals(origin)
+        : !settings.getTaskBucket().isEmpty()
+            && !settings.getTaskBucket().equals(origin.getLocation());
+  }
+
+  public static boolean hasTaskOrigin(FleetSettings settings) {
+    return settings.hasTaskOrigin()
+        && settings.getTaskOrigin().getLocation().equals(settings.getTaskBucket());
+  }
+
+  /** Makes {@code origin} the only bucket whose nodes may start tasks. */
+  public static void assignTasks(FleetSettings.Builder settings, BucketOrigin origin) {
+    settings.setTaskBucket(origin.getLocation()).setTaskOrigin(origin);
+  }
+
+  /** Returns why the nodes of the bucket {@code origin} start no task, if they do not. */
+  public static Optional<String> findTaskPauseReason(FleetSettings settings, BucketOrigin origin) {
     if (settings.getTasksPaused()) {
       return Optional.of("Tasks are paused until `cellfleet tasks resume`, as in every backup");
     }
-    return settings.getTaskBucket().isEmpty() || settings.getTaskBucket().equals(bucketLocation)
+    return !belongsToOtherBucket(settings, origin)
         ? Optional.empty()
         : Optional.of(
             "This bucket is a copy of %s, so its tasks are paused until `cellfleet tasks resume`"
@@ -89,8 +121,82 @@ public record SettingsStore(TaskScope scope, Bucket bucket) {
         });
   }
 
+  /**
+   * Fails with {@link CorruptObjectException} if the object is damaged or has been deleted. Unlike
+   * {@link #readSettings}, it also detects a deletion from a backup or a bucket of 0.4.0.
+   */
+  public CompletableFuture<Void> checkIntact() {
+    return hasFinalizedFleet()
+        .thenCompose(mustExist ->
+            mustExist
+                ? Futures.discardResult(bucket.read(KEY, FleetSettings.parser(), Priority.RECOVERY))
+                : Futures.discardResult(findSettings()));
+  }
+
+  /** Writes and returns {@code settings}, or returns nothing if the stored ones are intact. */
+  public CompletableFuture<Optional<FleetSettings>> replaceDamaged(FleetSettings.Builder settings) {
+    return OriginStore.findObject(bucket, KEY)
+        .thenCompose(found ->
+            found.filter(SettingsStore::isDecodable).isPresent()
+                ? completedFuture(Optional.empty())
+                : bucket
+                    .compareAndSet(
+                        KEY,
+                        found.map(StoreResult.Found::etag).orElse(null),
+                        settings.setWriteId(scope.getRandom().nextLong()).build(),
+                        FleetSettings.parser(),
+                        Priority.OWNERSHIP)
+                    .thenApply(result ->
+                        result instanceof CasResult.Applied<FleetSettings>
+                            ? Optional.of(result.current().value())
+                            : Optional.empty()));
+  }
+
+  /** Stores the defaults if the bucket has never had settings. */
+  CompletableFuture<Void> createUnlessLost() {
+    return CorruptObjectException.handleWith(
+        checkIntact().thenCompose(_ -> Futures.discardResult(updateSettings(_ -> {}))), _ -> {});
+  }
+
+  /** Such a bucket has settings: 0.4.0 creates them on finalization, and so does every backup. */
+  private CompletableFuture<Boolean> hasFinalizedFleet() {
+    return new LeaseStore(scope, bucket)
+        .containsAnyLease()
+        .thenCompose(hasLease ->
+            !hasLease
+                ? completedFuture(false)
+                : CorruptObjectException.recoverWith(
+                    bucket
+                        .find(SchemaStore.KEY, RecordedSchema.parser(), Priority.RECOVERY)
+                        .thenApply(found ->
+                            found.isPresent() && FormatVersion.isFormat2(found.get().value())),
+                    _ -> completedFuture(true)));
+  }
+
+  private static boolean isDecodable(StoreResult.Found found) {
+    try {
+      Frames.decode(KEY, found.body(), FleetSettings.parser());
+      return true;
+    } catch (CorruptObjectException _) {
+      return false;
+    }
+  }
+
   private CompletableFuture<Optional<Versioned<FleetSettings>>> findSettings() {
-    return bucket.find(KEY, FleetSettings.parser(), Priority.RECOVERY);
+    return bucket
+        .find(KEY, FleetSettings.parser(), Priority.RECOVERY)
+        .thenCompose(found -> found.isPresent() ? completedFuture(found) : confirmAbsence());
+  }
+
+  /** Both objects may have been created since the first read, so it is repeated. */
+  private CompletableFuture<Optional<Versioned<FleetSettings>>> confirmAbsence() {
+    return OriginStore.findObject(bucket, OriginStore.KEY)
+        .thenCompose(origin ->
+            origin.isEmpty()
+                ? completedFuture(Optional.empty())
+                : bucket
+                    .read(KEY, FleetSettings.parser(), Priority.RECOVERY)
+                    .thenApply(Optional::of));
   }
 
   private static FleetSettings getValue(Optional<Versioned<FleetSettings>> found) {

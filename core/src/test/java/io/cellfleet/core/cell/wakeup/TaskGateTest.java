@@ -2,61 +2,104 @@ package io.cellfleet.core.cell.wakeup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellfleet.core.proto.BucketOrigin;
+import io.cellfleet.core.proto.FleetSettings;
+import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.core.storage.settings.OriginStore;
 import io.cellfleet.core.storage.settings.SettingsPoller;
 import io.cellfleet.core.storage.settings.SettingsStore;
 import io.cellfleet.core.testing.TestEnvironment;
 import java.time.Duration;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TaskGateTest {
+  private static final String LIVE = "s3://shop/live";
+
   private final TestEnvironment environment = new TestEnvironment(1);
   private final SettingsStore store =
       new SettingsStore(environment.scope, environment.createBucket());
-  private boolean finalized = true;
+  private long modifiedSeconds = 1;
 
-  @Test
-  void opensOnlyForRecordedBucketUntilCopyIsResumed() {
-    assertThat(isOpenAfterRefresh(createGate("s3://shop/live"))).isTrue();
+  @BeforeEach
+  void addModificationDates() {
+    environment.store.handler =
+        request -> {
+          StoreResult result = environment.store.applyRequest(request);
+          return result instanceof StoreResult.Found found
+              ? new StoreResult.Found(found.body(), found.etag(), modifiedSeconds)
+              : result;
+        };
+  }
 
-    TaskGate copy = createGate("s3://shop/staging");
+  @ParameterizedTest
+  @CsvSource({"s3://shop/staging, 1", "s3://shop/staging, 2", "s3://shop/live, 2"})
+  void opensOnlyForRecordedBucketUntilCopyIsResumed(String copyLocation, long copySeconds) {
+    assertThat(isOpenAfterRefresh(createGate(LIVE))).isTrue();
+
+    modifiedSeconds = copySeconds;
+    TaskGate copy = createGate(copyLocation);
     assertThat(isOpenAfterRefresh(copy)).isFalse();
     assertThat(copy.findPauseReason().orElseThrow()).contains("copy of s3://shop/live");
 
-    environment.loop.awaitResult(
-        store.updateSettings(settings -> settings.setTaskBucket("s3://shop/staging")));
+    BucketOrigin origin = environment.loop.awaitResult(createOrigins(copyLocation).readOrigin());
+    updateSettings(settings -> SettingsStore.assignTasks(settings, origin));
     assertThat(isOpenAfterRefresh(copy)).isTrue();
+  }
+
+  @Test
+  void opensCopyThatPreviousReleaseHasResumed() {
+    assertThat(isOpenAfterRefresh(createGate(LIVE))).isTrue();
+    modifiedSeconds++;
+
+    updateSettings(settings -> settings.setTaskBucket("s3://shop/staging"));
+
+    assertThat(isOpenAfterRefresh(createGate("s3://shop/staging"))).isTrue();
   }
 
   @Test
   void staysClosedUntilSettingsAreRead() {
     var poller = new SettingsPoller(environment.scope, store);
 
-    assertThat(new TaskGate(environment.scope, poller, "", () -> true).checkOpen()).isFalse();
+    assertThat(new TaskGate(environment.scope, poller, createOrigins("")).checkOpen()).isFalse();
   }
 
   @Test
   void staysClosedInCopyThatPrecedesFirstTaskOfOriginal() {
-    createGate("s3://shop/live");
+    createGate(LIVE);
     environment.loop.runFor(Duration.ofSeconds(1));
 
     assertThat(isOpenAfterRefresh(createGate("s3://shop/staging"))).isFalse();
   }
 
   @Test
-  void recordsBucketOnlyAfterFinalization() {
-    finalized = false;
-    TaskGate gate = createGate("s3://shop/live");
-    assertThat(isOpenAfterRefresh(gate)).isFalse();
-    assertThat(environment.loop.awaitResult(store.readSettings()).getTaskBucket()).isEmpty();
+  void staysClosedAfterSettingsAreDeleted() {
+    updateSettings(settings -> settings.setTasksPaused(true));
+    TaskGate runningGate = createGate(LIVE);
 
-    finalized = true;
+    environment.store.objects.remove(SettingsStore.KEY);
 
-    assertThat(isOpenAfterRefresh(gate)).isTrue();
+    assertThat(isOpenAfterRefresh(runningGate)).isFalse();
+    assertThat(isOpenAfterRefresh(createGate(LIVE))).isFalse();
+    assertThat(environment.store.objects).doesNotContainKey(SettingsStore.KEY);
+  }
+
+  private void updateSettings(Consumer<FleetSettings.Builder> update) {
+    environment.loop.awaitResult(store.updateSettings(update));
+  }
+
+  private OriginStore createOrigins(String bucketLocation) {
+    return new OriginStore(environment.scope, store.bucket(), bucketLocation);
   }
 
   private TaskGate createGate(String bucketLocation) {
+    OriginStore origins = createOrigins(bucketLocation);
+    environment.loop.awaitResult(origins.createIfAbsent());
     var poller = new SettingsPoller(environment.scope, store);
-    var gate = new TaskGate(environment.scope, poller, bucketLocation, () -> finalized);
+    var gate = new TaskGate(environment.scope, poller, origins);
     environment.loop.awaitResult(poller.pollSettings());
     return gate;
   }
