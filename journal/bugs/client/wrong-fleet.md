@@ -15,4 +15,5 @@ A plain copy of a bucket accepted even the original's tokens with an id.
 **Tests.** `FleetIdIT.refusesListenerBeyondLoopbackWithoutFleetId`, `plainCopyWithSameNameServesOnlyAfterInit`, `initGivesPlainCopyAnotherId` and
 `nodeAddsOriginToIdOfPreviousRelease`. The two expected failures in `ForeignFleetTest` give two fake fleets one token, so they now show assumption A-10.
 
-UPGRADE_RESULT
+**Upgrade.** Two nodes went to the new code, back and forward again, one at a time, under one client that kept its token: from 0.4.0 with plain tokens and with an id,
+and from 0.3.0. Each of the 767, 767 and 813 commands applied once. `doctor` and `backup` of the earlier release worked in between, and a plain copy was refused afterwards.

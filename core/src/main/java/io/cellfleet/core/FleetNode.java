@@ -133,7 +133,7 @@ public final class FleetNode implements Node {
     var leases = new LeaseStore(scope, bucket);
     successionCheck = new SuccessionCheck(identity, leases);
     return new StartupChecks(scope, bucket, leases, config, environment.executor())
-        .checkBucket(tokens, bucketLocation)
+        .checkBucket(tokens)
         .thenCompose(result -> {
           finalized = result;
           startIncarnation(Optional.empty());
@@ -366,7 +366,7 @@ public final class FleetNode implements Node {
   }
 
   private Bucket createBucket() {
-    return new Bucket(scope, environment.store(), clock, counters);
+    return new Bucket(scope, environment.store(), clock, counters, bucketLocation);
   }
 
   private void startIncarnation(Optional<String> predecessor) {

@@ -79,7 +79,7 @@ final class Incarnation {
     var routes = new RouteTable();
 
     var store = new SuspendableStore(storeMonitor);
-    storage = new StorageSubsystem(context, store, initialLease);
+    storage = new StorageSubsystem(context, store, initialLease, identity.getBucketLocation());
     cluster =
         new ClusterSubsystem(
             context, storage, storeMonitor, store, initialLease, routes::updateRoute);
@@ -95,15 +95,7 @@ final class Incarnation {
         new HandoffSubsystem(context, cluster, ownership, log, activity, shardState, recovery);
     cells =
         new CellSubsystem(
-            context,
-            storage,
-            cluster,
-            ownership,
-            activity,
-            log,
-            shardState,
-            recovery,
-            identity.getBucketLocation());
+            context, storage, cluster, ownership, activity, log, shardState, recovery);
     var placement =
         new PlacementSubsystem(
             context, storage, cluster, log, ownership, recovery, handoff, cells.tasks);

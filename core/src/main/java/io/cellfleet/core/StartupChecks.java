@@ -44,8 +44,8 @@ final class StartupChecks {
   }
 
   /** Completes with whether the fleet is finalized, or fails with the reason for a refusal. */
-  CompletableFuture<Boolean> checkBucket(FleetTokens tokens, String bucketLocation) {
-    var origins = new OriginStore(scope, bucket, bucketLocation);
+  CompletableFuture<Boolean> checkBucket(FleetTokens tokens) {
+    var origins = new OriginStore(scope, bucket);
     // This check comes first, so that the node writes nothing to a mistyped prefix or a copy.
     return new FleetIdStore(bucket)
         .checkTokens(tokens, origins)
@@ -55,7 +55,7 @@ final class StartupChecks {
   /** It precedes the first lease, beside which absent settings would count as deleted. */
   private CompletableFuture<?> recordOrigin(
       OriginStore origins, Optional<FleetIdStore.StoredId> storedId) {
-    if (origins.location().isEmpty()) {
+    if (bucket.getLocation().isEmpty()) {
       return completedFuture(null);
     }
     return origins

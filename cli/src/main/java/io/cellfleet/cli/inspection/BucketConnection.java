@@ -230,7 +230,8 @@ public final class BucketConnection implements AutoCloseable {
                   }
                   return response;
                 });
-    return new Bucket(scope, refusalIsFailure, new StoreClock(scope), new Counters());
+    return new Bucket(
+        scope, refusalIsFailure, new StoreClock(scope), new Counters(), location.toString());
   }
 
   private <T> T callOnLoop(Supplier<CompletableFuture<T>> operation) {

@@ -32,8 +32,7 @@ record FleetIdCheck(BucketConnection connection, FleetTokens tokens) {
   }
 
   static Optional<StoredId> findStoredId(BucketConnection connection) {
-    String location = connection.getLocation().toString();
-    return connection.callBucket((scope, bucket) ->
-        new FleetIdStore(bucket).findStoredId(new OriginStore(scope, bucket, location)));
+    return connection.callBucket(
+        (scope, bucket) -> new FleetIdStore(bucket).findStoredId(new OriginStore(scope, bucket)));
   }
 }

@@ -106,8 +106,7 @@ public final class InitCommand implements Runnable {
   }
 
   private static String assignId(BucketConnection connection, String id) {
-    return connection.callBucket((scope, bucket) ->
-        new FleetIdStore(bucket)
-            .assignId(id, new OriginStore(scope, bucket, connection.getLocation().toString())));
+    return connection.callBucket(
+        (scope, bucket) -> new FleetIdStore(bucket).assignId(id, new OriginStore(scope, bucket)));
   }
 }

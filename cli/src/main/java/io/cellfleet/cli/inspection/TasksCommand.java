@@ -45,7 +45,7 @@ public final class TasksCommand implements Runnable {
       }
       BucketOrigin origin =
           connection.callBucket((scope, store) -> {
-            var origins = new OriginStore(scope, store, location);
+            var origins = new OriginStore(scope, store);
             return action == Action.RESUME ? origins.createIfAbsent() : origins.readOrigin();
           });
       FleetSettings settings =

@@ -67,8 +67,7 @@ public final class CellSubsystem {
       ActivitySubsystem activity,
       LogSubsystem log,
       ShardStateSubsystem shardState,
-      RecoverySubsystem recovery,
-      String bucketLocation) {
+      RecoverySubsystem recovery) {
     this.context = context;
     membership = cluster.membership;
     TaskScope scope = context.scope();
@@ -139,9 +138,7 @@ public final class CellSubsystem {
     failingWork = new FailingWorkCollector(failures, membership, cluster.peers);
 
     var continuations = new ContinuationRunner(scope, router, failures);
-    var taskGate =
-        new TaskGate(
-            scope, storage.settings, new OriginStore(scope, storage.bucket, bucketLocation));
+    var taskGate = new TaskGate(scope, storage.settings, new OriginStore(scope, storage.bucket));
     tasks =
         new TaskDispatcher(
             context, membership, router, taskGate, failures, activity.monitor.getMethods());

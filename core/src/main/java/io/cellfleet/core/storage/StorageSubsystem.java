@@ -33,10 +33,11 @@ public final class StorageSubsystem {
   public final ShardFiles shardFiles;
   public final SettingsPoller settings;
 
-  public StorageSubsystem(IncarnationContext context, ObjectStore store, Lease initialLease) {
+  public StorageSubsystem(
+      IncarnationContext context, ObjectStore store, Lease initialLease, String bucketLocation) {
     TaskScope scope = context.scope();
     Lifecycle lifecycle = context.lifecycle();
-    bucket = new Bucket(scope, store, context.clock(), context.counters());
+    bucket = new Bucket(scope, store, context.clock(), context.counters(), bucketLocation);
     indexes =
         new IndexCache(Math.max(MIN_INDEX_CACHE_BYTES, context.config().memoryLimitBytes() / 16));
     layers = new LayerStore(scope, bucket, context.config().tuning().blockBytes(), indexes);

@@ -36,12 +36,11 @@ public final class TaskGate {
   private CompletableFuture<Void> refresh = completedFuture(null);
   private long refreshNanos;
 
-  /** The location of {@code origins} is empty for a store whose bucket has no name. */
   public TaskGate(TaskScope scope, SettingsPoller settings, OriginStore origins) {
     this.scope = scope;
     this.settings = settings;
     this.origins = origins;
-    if (origins.location().isEmpty()) {
+    if (origins.bucket().getLocation().isEmpty()) {
       origin = BucketOrigin.getDefaultInstance();
       return;
     }
@@ -78,7 +77,7 @@ public final class TaskGate {
   }
 
   private boolean isAssigned(FleetSettings current) {
-    return current.getTaskBucket().equals(origins.location())
+    return current.getTaskBucket().equals(origins.bucket().getLocation())
         && current.getTaskOrigin().equals(origin);
   }
 

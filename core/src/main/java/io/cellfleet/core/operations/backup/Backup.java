@@ -10,7 +10,6 @@ import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
-import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.history.HistorySettings;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
@@ -211,12 +210,10 @@ public record Backup(
    * the history, so it begins its own.
    */
   private CompletableFuture<Void> copySettings(CopyTarget copy) {
-    return source
-        .find(SettingsStore.KEY, FleetSettings.parser(), Priority.OWNERSHIP)
-        .thenCompose(found -> {
-          FleetSettings.Builder settings =
-              found.map(Versioned::value).orElse(FleetSettings.getDefaultInstance()).toBuilder()
-                  .setTasksPaused(true);
+    return new SettingsStore(scope, source)
+        .readSettings()
+        .thenCompose(sourceSettings -> {
+          FleetSettings.Builder settings = sourceSettings.toBuilder().setTasksPaused(true);
           if (settings.getHistoryId() != 0) {
             HistorySettings.assignNewId(settings, source.getDateSeconds(), scope.getRandom());
           }

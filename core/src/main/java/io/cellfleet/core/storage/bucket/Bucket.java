@@ -42,10 +42,18 @@ public final class Bucket {
   private final StoreClock clock;
   private final RequestSender sender;
   private final RangeReader ranges;
+  private final String location;
 
   private long writerThrottleNanos;
 
+  /** Creates a bucket that has no name, such as a simulated one. */
   public Bucket(TaskScope scope, ObjectStore store, StoreClock clock, Counters counters) {
+    this(scope, store, clock, counters, /* location= */ "");
+  }
+
+  public Bucket(
+      TaskScope scope, ObjectStore store, StoreClock clock, Counters counters, String location) {
+    this.location = location;
     this.scope = scope;
     this.clock = clock;
     this.sender = new RequestSender(scope, store, clock, counters);
@@ -59,6 +67,11 @@ public final class Bucket {
   public <T> CompletableFuture<T> limitRetries(
       CompletableFuture<T> operation, Predicate<String> isBlocking) {
     return ranges.limitRetries(operation, isBlocking);
+  }
+
+  /** Returns the bucket's name and prefix, or an empty string if it has no name. */
+  public String getLocation() {
+    return location;
   }
 
   /** Returns the layer below, for a caller that decides itself which results to retry. */

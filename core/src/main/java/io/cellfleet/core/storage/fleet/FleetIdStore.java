@@ -87,7 +87,7 @@ public final class FleetIdStore {
         : findStoredId(origins)
             .thenApply(stored -> {
               tokens
-                  .findMismatch(origins.location(), stored)
+                  .findMismatch(bucket.getLocation(), stored)
                   .ifPresent(mismatch -> {
                     throw new IllegalArgumentException(mismatch);
                   });

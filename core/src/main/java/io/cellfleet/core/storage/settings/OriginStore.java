@@ -20,11 +20,10 @@ import java.util.concurrent.CompletableFuture;
  * rewrites that object, and the store dates every write, so a copy has another {@code
  * Last-Modified} date or another location. Its content is never read.
  *
- * <p>Invariant: it is created after {@code settings}, so it also proves that those have existed.
- *
- * @param location the bucket's name and prefix
+ * <p>Invariant: it is created after {@code settings}, so it also proves that those have existed. A
+ * bucket without a name has no origin.
  */
-public record OriginStore(TaskScope scope, Bucket bucket, String location) {
+public record OriginStore(TaskScope scope, Bucket bucket) {
   public static final String KEY = "origin";
 
   private static final Duration DATE_POLL_INTERVAL = Duration.ofMillis(100);
@@ -37,7 +36,7 @@ public record OriginStore(TaskScope scope, Bucket bucket, String location) {
     return findObject(bucket, KEY)
         .thenApply(found ->
             BucketOrigin.newBuilder()
-                .setLocation(location)
+                .setLocation(bucket.getLocation())
                 .setDateSeconds(found.map(StoreResult.Found::modifiedSeconds).orElse(0L))
                 .build());
   }

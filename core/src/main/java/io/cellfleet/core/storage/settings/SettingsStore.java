@@ -185,7 +185,10 @@ public record SettingsStore(TaskScope scope, Bucket bucket) {
   private CompletableFuture<Optional<Versioned<FleetSettings>>> findSettings() {
     return bucket
         .find(KEY, FleetSettings.parser(), Priority.RECOVERY)
-        .thenCompose(found -> found.isPresent() ? completedFuture(found) : confirmAbsence());
+        .thenCompose(found ->
+            found.isPresent() || bucket.getLocation().isEmpty()
+                ? completedFuture(found)
+                : confirmAbsence());
   }
 
   /** Both objects may have been created since the first read, so it is repeated. */

@@ -2,9 +2,11 @@ package io.cellfleet.core.cell.wakeup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.proto.BucketOrigin;
 import io.cellfleet.core.proto.FleetSettings;
 import io.cellfleet.core.spi.StoreResult;
+import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.settings.OriginStore;
 import io.cellfleet.core.storage.settings.SettingsPoller;
 import io.cellfleet.core.storage.settings.SettingsStore;
@@ -92,13 +94,22 @@ class TaskGateTest {
   }
 
   private OriginStore createOrigins(String bucketLocation) {
-    return new OriginStore(environment.scope, store.bucket(), bucketLocation);
+    return new OriginStore(
+        environment.scope,
+        new Bucket(
+            environment.scope,
+            environment.store,
+            environment.storeClock,
+            new Counters(),
+            bucketLocation));
   }
 
   private TaskGate createGate(String bucketLocation) {
     OriginStore origins = createOrigins(bucketLocation);
     environment.loop.awaitResult(origins.createIfAbsent());
-    var poller = new SettingsPoller(environment.scope, store);
+    var poller =
+        new SettingsPoller(
+            environment.scope, new SettingsStore(environment.scope, origins.bucket()));
     var gate = new TaskGate(environment.scope, poller, origins);
     environment.loop.awaitResult(poller.pollSettings());
     return gate;
