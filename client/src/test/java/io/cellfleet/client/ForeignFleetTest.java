@@ -202,7 +202,7 @@ class ForeignFleetTest {
   /** A client has no setting but the token that names its fleet. */
   @Test
   @ExpectedToFail(
-      value = "KI-2: Only the token identifies the fleet of a new client",
+      value = "A-10: Only the token identifies the fleet of a new client",
       withExceptions = AssertionError.class)
   void sendsNoCommandToAnotherFleetWithSameTokenIfSeedHasNeverLedToOwn() {
     seed.fleetId = "foreign";
@@ -215,7 +215,7 @@ class ForeignFleetTest {
   /** Its nodes answer as those of the own fleet would after a crash. */
   @Test
   @ExpectedToFail(
-      value = "KI-2: The copy has the last lease version that the client has seen",
+      value = "A-10: The copy has the last lease version that the client has seen",
       withExceptions = AssertionError.class)
   void sendsNoCommandToAnotherFleetOnCopyMadeAfterLastTable() {
     seed.leaseVersion = "before-copy";
