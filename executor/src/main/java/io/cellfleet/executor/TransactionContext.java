@@ -186,9 +186,12 @@ final class TransactionContext implements CellContext {
     };
   }
 
-  /** Like a stored value, the default shares no array or collection with an earlier result. */
+  /**
+   * Like a stored value, the default shares no modifiable array or collection with an earlier
+   * result.
+   */
   private <T> T copyDefault(ValueCodec<T> codec, T defaultValue, String stateName) {
-    if (!codec.isMutable()) {
+    if (!codec.isModifiable(defaultValue)) {
       return defaultValue;
     }
     return accessMeter.measureAccess(() -> {

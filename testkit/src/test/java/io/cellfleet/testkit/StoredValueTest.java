@@ -2,6 +2,7 @@ package io.cellfleet.testkit;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cellfleet.api.Cell;
@@ -11,6 +12,7 @@ import io.cellfleet.api.StoredValue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 @SuppressWarnings("ArrayRecordComponent") // The arrays are the subject.
@@ -30,6 +32,8 @@ class StoredValueTest {
       Collections.sort(names);
     }
   }
+
+  record Statistics(double minimum, List<String> names, Map<String, Long> counts) {}
 
   @Cell("show")
   record Show(CellContext context) {
@@ -57,6 +61,13 @@ class StoredValueTest {
     }
 
     @Command
+    @SuppressWarnings("ReferenceEquality") // The default serves as a sentinel.
+    public void requireSameDefault() {
+      var absent = new Statistics(Double.POSITIVE_INFINITY, List.of(), Map.of("total", 0L));
+      checkArgument(context.openValue("statistics", Statistics.class, absent).get() == absent);
+    }
+
+    @Command
     public Pages modifyDefaults() {
       StoredValue<byte[]> seats = context.openValue("seats", byte[].class, NO_SEATS);
       StoredValue<Pages> pages = context.openValue("pages", Pages.class, NO_PAGES);
@@ -81,6 +92,11 @@ class StoredValueTest {
         .hasMessageContaining("expected at most one name");
     assertThatThrownBy(() -> show.callMethod(Show::storeSortedTags))
         .isInstanceOf(UnsupportedOperationException.class);
+  }
+
+  @Test
+  void returnsUnmodifiableDefaultItself() {
+    assertThatCode(() -> show.callMethod(Show::requireSameDefault)).doesNotThrowAnyException();
   }
 
   @Test

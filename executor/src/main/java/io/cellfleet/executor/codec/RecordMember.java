@@ -94,11 +94,13 @@ final class RecordMember {
     return key;
   }
 
+  @Nullable Object findComponent(Object record) {
+    return Handles.invokeUnary(accessor, record);
+  }
+
   Object getComponent(Object record) {
     return checkNotNull(
-        Handles.invokeUnary(accessor, record),
-        "%s is null; use Optional for an absent value",
-        qualifiedName);
+        findComponent(record), "%s is null; use Optional for an absent value", qualifiedName);
   }
 
   TypeCodec getCodec() {

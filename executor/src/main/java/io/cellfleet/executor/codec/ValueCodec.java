@@ -49,20 +49,6 @@ public final class ValueCodec<T> {
         }
       };
 
-  /** Whether a value of the type can contain an array or a collection. */
-  private static final ClassValue<Boolean> MUTABLE_TYPES =
-      new ClassValue<>() {
-        @Override
-        protected Boolean computeValue(Class<?> type) {
-          return TypeCodecs.streamCodecs(CODECS.get(type))
-              .anyMatch(nested ->
-                  nested instanceof ListCodec
-                      || nested instanceof MapCodec
-                      || (nested instanceof ScalarCodec scalar
-                          && scalar.zeroValue() instanceof byte[]));
-        }
-      };
-
   private static final ClassValue<Boolean> CONSTRUCTOR_RUNS_CODE =
       new ClassValue<>() {
         @Override
@@ -111,9 +97,9 @@ public final class ValueCodec<T> {
     return encodeState(ByteString.EMPTY, value, previousJson, state);
   }
 
-  /** Returns whether code can modify a value of this type, or something within it. */
-  public boolean isMutable() {
-    return MUTABLE_TYPES.get(type);
+  /** Returns whether code can modify {@code value}, or something within it. */
+  public boolean isModifiable(T value) {
+    return ModifiableValues.isModifiable(codec, value);
   }
 
   /** Passes the size of each part of the document to {@code sizeListener}, which may throw. */
