@@ -80,7 +80,7 @@ class NodeCommandIT {
     assertThat(listKeys())
         .filteredOn(
             key -> !key.matches("probes/.*|settings|(members|versions/leases)/" + incarnation))
-        .containsExactlyInAnyOrder("leases/" + incarnation, "schema", "shards/s");
+        .containsExactlyInAnyOrder("leases/" + incarnation, "origin", "schema", "shards/s");
   }
 
   @Test
