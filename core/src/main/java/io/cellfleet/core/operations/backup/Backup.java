@@ -10,6 +10,7 @@ import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
+import io.cellfleet.core.storage.fleet.FleetIdStore;
 import io.cellfleet.core.storage.history.HistorySettings;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
@@ -88,7 +89,7 @@ public record Backup(
    * also fail with {@link HistoryException}.
    */
   public CompletableFuture<Progress> copyFleet(Optional<Instant> time) {
-    return writeCopy(new CopyTarget(this, /* sourceName= */ ""), time);
+    return writeCopy(new CopyTarget(this, /* sourceName= */ "", /* sourceFleetId= */ ""), time);
   }
 
   /**
@@ -100,7 +101,9 @@ public record Backup(
   }
 
   public CompletableFuture<Progress> updateCopy(String sourceName, Optional<Instant> time) {
-    return writeCopy(new CopyTarget(this, sourceName), time);
+    return new FleetIdStore(source)
+        .findId()
+        .thenCompose(id -> writeCopy(new CopyTarget(this, sourceName, id.orElse("")), time));
   }
 
   private CompletableFuture<Progress> writeCopy(CopyTarget copy, Optional<Instant> time) {

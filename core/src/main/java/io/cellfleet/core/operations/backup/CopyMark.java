@@ -35,6 +35,7 @@ final class CopyMark {
   private final TaskScope scope;
   private final BackupRequestStore requests;
   private final String sourceName;
+  private final String sourceFleetId;
   private final WeightedSemaphore writes = new WeightedSemaphore(1);
 
   /** The hashes of the keys that interrupted backups may still delete. */
@@ -47,8 +48,9 @@ final class CopyMark {
 
   private boolean isRenewing;
 
-  /** {@code sourceName} is empty unless the backup is incremental. */
-  CopyMark(TaskScope scope, Bucket bucket, String sourceName) {
+  /** {@code sourceName} is empty unless the backup is incremental. The fleet id may be empty. */
+  CopyMark(TaskScope scope, Bucket bucket, String sourceName, String sourceFleetId) {
+    this.sourceFleetId = sourceFleetId;
     this.scope = scope;
     this.requests = new BackupRequestStore(scope, bucket);
     this.sourceName = sourceName;
@@ -78,7 +80,10 @@ final class CopyMark {
   /** Call after {@link #readEarlierMark}. An incremental backup then renews the mark. */
   CompletableFuture<Void> acquireMark() {
     boolean isIncremental = !sourceName.isEmpty();
-    return writeMark(mark -> mark.setIncrementalSource(sourceName).setCopyRunning(isIncremental))
+    return writeMark(mark ->
+            mark.setIncrementalSource(sourceName)
+                .setSourceFleetId(sourceFleetId)
+                .setCopyRunning(isIncremental))
         .thenRun(() -> {
           isRenewing = isIncremental;
           scheduleRenewal();
@@ -148,6 +153,11 @@ final class CopyMark {
         "The target prefix holds a backup of %s, expected one of %s"
             .formatted(earlierSource, sourceName));
     Versioned<BackupRequest> mark = found.orElseThrow();
+    String earlierId = mark.value().getSourceFleetId();
+    checkCondition(
+        earlierId.isEmpty() || earlierId.equals(sourceFleetId),
+        "The target prefix holds a backup of the fleet with id='%s', and %s has id='%s'"
+            .formatted(earlierId, sourceName, sourceFleetId));
     checkCondition(
         !mark.value().getCopyRunning() || etag == null || etag.equals(mark.etag()),
         "Another backup to the target prefix is running");

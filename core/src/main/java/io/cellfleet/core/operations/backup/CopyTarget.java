@@ -69,12 +69,13 @@ final class CopyTarget {
 
   /**
    * @param sourceName identifies the fleet of an incremental backup, and is otherwise empty
+   * @param sourceFleetId distinguishes fleets with the same name, and may be empty
    */
-  CopyTarget(Backup backup, String sourceName) {
+  CopyTarget(Backup backup, String sourceName, String sourceFleetId) {
     this.scope = backup.scope();
     this.bucket = backup.target();
     this.restoreGuard = new RestoreGuard(backup);
-    this.mark = new CopyMark(scope, bucket, sourceName);
+    this.mark = new CopyMark(scope, bucket, sourceName, sourceFleetId);
     this.sourceName = sourceName;
   }
 

@@ -8,12 +8,14 @@ import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.proto.BackupRequest;
+import io.cellfleet.core.proto.FleetRecord;
 import io.cellfleet.core.proto.RestoreRecord;
 import io.cellfleet.core.spi.ObjectStore;
 import io.cellfleet.core.spi.StoreRequest;
 import io.cellfleet.core.spi.StoreResponse;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.Frames;
+import io.cellfleet.core.storage.fleet.FleetIdStore;
 import io.cellfleet.core.storage.restore.RestoreRecordStore;
 import io.cellfleet.core.testing.InMemoryStore;
 import io.cellfleet.core.testing.LargeShard;
@@ -85,6 +87,26 @@ class IncrementalBackupTest {
     var before = Map.copyOf(target.objects);
     assertThat(runBackup("source").exceptionNow()).hasMessageContaining("A node has started");
     assertThat(target.objects).isEqualTo(before);
+  }
+
+  @Test
+  void refusesCopyOfFleetWithSameNameAndOtherId() {
+    putFleetId("production");
+    var _ = runBackup("source").resultNow();
+    var before = Map.copyOf(target.objects);
+
+    putFleetId("staging");
+    assertThat(runBackup("source").exceptionNow()).hasMessageContaining("id='production'");
+    source.store.objects.remove(FleetIdStore.KEY);
+    assertThat(runBackup("source").exceptionNow()).hasMessageContaining("id='production'");
+
+    assertThat(target.objects).isEqualTo(before);
+  }
+
+  private void putFleetId(String id) {
+    source.store.putObject(
+        FleetIdStore.KEY,
+        Frames.encode(FleetIdStore.KEY, FleetRecord.newBuilder().setId(id).build()));
   }
 
   @Test
