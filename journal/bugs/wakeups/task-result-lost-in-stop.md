@@ -6,10 +6,9 @@
 
 **Cause.** A node without a peer that accepts shards released them at once, so the result found no owner.
 
-**Fix.** Such a node keeps its shards until its attempts have reported, for at most the drain's 27 s.
+**Fix.** Such a node keeps its shards until its own attempts and those of its peers have reported, for at most the drain's 27 s.
+The first fix counted only its own. A second model tester then stopped two nodes 2 s apart, and 11 of 11 results were lost, because their cells had moved to the second node. A node's status now says whether it has attempts.
 
-**Test.** `BusyCellTaskTest.storesResultOfAttemptThatEndsWhileLastNodeStops`.
+**Test.** `BusyCellTaskTest.storesResultOfAttemptThatEndsWhileLastNodeStops` and `storesResultOfAttemptWhoseCellHasMovedToNodeThatStopsToo`.
 
 **Cost.** That drain lasts as long as the attempts. The stop waited for them before too.
-
-**Limit.** If all nodes stop at once, a shard can move first, and its new owner can release it before the result arrives.

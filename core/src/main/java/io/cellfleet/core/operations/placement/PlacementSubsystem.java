@@ -54,7 +54,12 @@ public final class PlacementSubsystem {
             shards,
             mover,
             lifecycle::isReleasingShards,
-            () -> lifecycle.isDraining() && tasks.getAttemptCount() > 0);
+            () ->
+                lifecycle.isDraining()
+                    && (tasks.getAttemptCount() > 0
+                        || !membership
+                            .listMembers(peer -> peer.getStatus().getHasTaskAttempts())
+                            .isEmpty()));
     var balancer =
         new Balancer(
             scope,
@@ -65,6 +70,9 @@ public final class PlacementSubsystem {
             () -> canBalance(lifecycle, recovery.orphans));
     var offloader = new HotShardOffloader(scope, shards, mover, lifecycle::isReady);
 
+    context
+        .registry()
+        .addStatusFields(status -> status.setHasTaskAttempts(tasks.getAttemptCount() > 0));
     lifecycle.runAfterJoin(drainer::startTimers);
     lifecycle.runAfterJoin(balancer::startTimers);
     lifecycle.runAfterJoin(offloader::startTimers);

@@ -110,6 +110,22 @@ class BusyCellTaskTest {
     fleet.runSeconds(40);
   }
 
+  @Test
+  void storesResultOfAttemptWhoseCellHasMovedToNodeThatStopsToo() {
+    TestNode claimer = fleet.startNode("claimer");
+    claimer.sendRequest(TestFleet.buildCommand("cell"));
+    TestNode owner = fleet.startNode("owner");
+    CompletableFuture<Void> claimerStopped = claimer.node.stop();
+    fleet.runSeconds(3);
+    fleet.environment.scope.schedule(Duration.ofSeconds(4), () -> attemptEnded.complete(null));
+
+    owner.stop();
+    fleet.environment.loop.awaitResult(claimerStopped);
+    claimer.kill();
+    fleet.startNode("next");
+    fleet.runSeconds(40);
+  }
+
   /** A wrong clock can let the claim expire before the attempt is interrupted. */
   @Test
   void startsNoAttemptBesideRunningOneWhoseClaimHasExpired() {
