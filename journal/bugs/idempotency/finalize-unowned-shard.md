@@ -10,6 +10,8 @@
 
 **Tests.** `FinalizationTest.forcedFinalizationReportsShardsOfFormat1ThatNoNodeOwns` and `OperatorCommandsTest.finalizeWaitsUntilEveryShardIsUpgraded`.
 
-**Cost.** One read of each ownership record and its mark, once. A damaged record now fails the command with its key, although the cluster version is finalized.
+**Cost.** One read of each ownership record and its mark, once.
+
+**What went wrong.** At first a damaged record failed the finalization's response, which two seeds of the simulator's mode `corruption` reported. Such a record is now skipped: no node can take that shard over, and its owner reports its format.
 
 **Limits.** A node of 0.4.0 does not make that check. `isFinalized` in the routes still turns true first; it promises only that preconditions are checked.

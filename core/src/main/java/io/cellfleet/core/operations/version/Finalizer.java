@@ -82,7 +82,7 @@ public final class Finalizer {
   /**
    * Finalizes even if that is postponed, unless an older node is live. Completes once this node's
    * lease has format 2 or the request is refused, and fails with {@link CorruptObjectException} if
-   * the schema or an ownership record is damaged.
+   * the schema is damaged.
    */
   public CompletableFuture<ClusterVersionStatus> forceFinalization() {
     CompletableFuture<Void> decided =

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.shard.ownership.OwnedShards;
 import io.cellfleet.core.shard.ownership.Shard;
+import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
@@ -31,7 +32,7 @@ final class ShardFormatCheck {
     this.shards = shards;
   }
 
-  /** Shares the check in progress, if any. Fails if an ownership record is damaged. */
+  /** Shares the check in progress, if any. */
   CompletableFuture<Boolean> checkAllUpgraded() {
     if (!shards.listShards().stream().allMatch(Shard::usesFormat2)) {
       return completedFuture(false);
@@ -42,10 +43,16 @@ final class ShardFormatCheck {
     return latestCheck;
   }
 
+  /**
+   * No node takes over a shard whose record is damaged, and its present owner reports its format.
+   */
   private CompletableFuture<Boolean> checkUpgraded(ShardId shard) {
-    if (upgradedShards.contains(shard)) {
-      return completedFuture(true);
-    }
+    return upgradedShards.contains(shard)
+        ? completedFuture(true)
+        : CorruptObjectException.recoverWith(readUpgraded(shard), _ -> completedFuture(true));
+  }
+
+  private CompletableFuture<Boolean> readUpgraded(ShardId shard) {
     return store
         .readRecord(shard, Priority.CHECKPOINT)
         .thenCompose(record ->
