@@ -12,6 +12,18 @@
 
 Three further caveats are defined behavior, and no wrong answer:
 
-- `getCurrentTime()` can step back by seconds, because it is each owner's upper bound of the store's date. A time that only grows would need a write for each query that reads it.
+- `getCurrentTime()` can step back by seconds, because it is each owner's upper bound of the store's date.
 - A handler's `RejectionException` rolls back all that the handler did, including its reply, as a command's does.
 - Bytes after a gzip body's last complete member are ignored, as by `gzip -d` and the JDK. A cut or damaged member is refused, and so is the incomplete JSON that a lost member leaves.
+
+## Second reader
+
+Another model tried to refute each reason. It found no fix for the unrecorded errors or the tools of 0.3.0, and proposed these for the others. None is built.
+
+| Proposal | Why not |
+| --- | --- |
+| Serve no `ETag` before finalization | As above: it turns a 503 into an unconditional write, and a client can still use `Cell-Version` |
+| A header `Cell-If-Match`, which caches do not remove | A feature, and it helps only clients that send it. `If-Match` would stay as it is |
+| Require keys with a timestamp, and refuse old ones | `Cell-Deadline` is that, and requiring it would refuse every plain HTTP client |
+| A time that only grows, from an upper bound in lease renewals and handoffs | It would work, but every takeover would wait for that bound, and the manual promises no such order |
+| 400 for trailing bytes after gzip | Possible, but no argument is misread today |

@@ -17,6 +17,9 @@ A shortened attempt that does not count if it fails was rejected: `maxAttempts =
 
 **Test.** `BusyCellTaskTest`, with a claim that commits 6 and 12 s late, and a result that cannot reach the next owner for 100 s.
 
-**Cost.** A task stores 18 more bytes while it runs. While commits take over about 4 s, no attempt starts, where a shortened one did. After a crash, the next attempt also waits for the fence of the claimer.
+**Cost.** A task stores 18 more bytes while it runs. After a crash, the next attempt starts 10 s after the timeout instead of 5 s, and also waits for the fence of the claimer.
+
+**What went wrong.** The first fix kept that margin at 5 s, so no attempt started while commits took over 4 s. With commits of up to 7 s, a second model tester saw 5 of 14 and 3 of 13 tasks run, against 10 of 11 on 0.4.0, and
+`pending list` showed nothing. The margin now exceeds a request's deadline, and an attempt that is given back is listed.
 
 **Limits.** An attempt still counts if its node crashes between the claim and the start, because nobody can tell that from a crash after the start. An owner of 0.4.0 ignores `claimer`.

@@ -150,6 +150,19 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void finalizeWaitsUntilOwnersKnowOfUpgradeInBucket() {
+    // The first view precedes the finalization.
+    Iterator<Integer> format1ShardCounts = List.of(3, 2, 1, 0).iterator();
+    server.addRoute(
+        "/v1/fleet",
+        _ -> new StubServer.Response(200, encodeFinalizedFleet(format1ShardCounts.next())));
+    addRoute("/v1/cluster-version/finalize", 200, encodeClusterVersion(2, true, "", ""));
+
+    assertThat(runCommand(environment, "finalize").exitCode()).isZero();
+    assertThat(format1ShardCounts).isExhausted();
+  }
+
+  @Test
   void statusCountsShardsThatFinalizationHasNotUpgraded() {
     addRoute("/v1/fleet", 200, encodeFinalizedFleet(57));
     addRoute("/v1/fleet/rollout-gate", 200, OPEN_GATE);

@@ -10,7 +10,6 @@ import io.cellfleet.core.spi.StoreResult;
 import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.storage.keyfile.KeyFileFormat;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
-import io.cellfleet.core.storage.ownership.ShardFiles;
 import io.cellfleet.simulator.environment.NodeProcess;
 import io.cellfleet.simulator.environment.World;
 import io.cellfleet.simulator.fault.ObjectCorruption;
@@ -31,7 +30,7 @@ public record ReferencedObjectsNeverDeleted(World world, ObjectCorruption corrup
   public void checkStoreRequest(NodeProcess process, StoreRequest request, StoreResult result) {
     if (request instanceof StoreRequest.Delete(List<String> keys)) {
       if (keys.stream().anyMatch(key -> key.startsWith("layers/") || key.startsWith("keys/"))) {
-        checkReferences(process, "shards/", OwnershipRecord.parser(), ShardFiles::streamKeys);
+        checkReferences(process, "shards/", OwnershipRecord.parser(), this::streamKeyFields);
       }
       if (keys.stream().anyMatch(key -> key.startsWith("records/"))) {
         checkReferences(process, "leases/", Lease.parser(), this::streamRecordKeys);
@@ -39,17 +38,29 @@ public record ReferencedObjectsNeverDeleted(World world, ObjectCorruption corrup
     } else if (request instanceof StoreRequest.Replace write
         && result instanceof StoreResult.Stored
         && OwnershipStore.isRecordKey(write.key())) {
-      checkReferences(process, write.key(), OwnershipRecord.parser(), ShardFiles::streamKeys);
+      checkReferences(process, write.key(), OwnershipRecord.parser(), this::streamKeyFields);
     }
   }
 
   private Stream<String> streamRecordKeys(Lease lease) {
-    return lease.getState() == LeaseState.RETIRED
-        ? Stream.empty()
-        : Stream.concat(
-                lease.getRollUpsList().stream().map(rollUp -> rollUp.getLayer().getKey()),
-                Stream.of(lease.getRecoveredRecords().getKey()))
-            .filter(key -> !key.isEmpty());
+    return lease.getState() == LeaseState.RETIRED ? Stream.empty() : streamKeyFields(lease);
+  }
+
+  /**
+   * Finds every string field named {@code key}, so that it does not depend on the core's own list
+   * of files.
+   */
+  private Stream<String> streamKeyFields(Object value) {
+    return switch (value) {
+      case List<?> elements -> elements.stream().flatMap(this::streamKeyFields);
+      case Message message ->
+          message.getAllFields().entrySet().stream()
+              .flatMap(field ->
+                  field.getKey().getName().equals("key") && field.getValue() instanceof String key
+                      ? Stream.of(key)
+                      : streamKeyFields(field.getValue()));
+      default -> Stream.empty();
+    };
   }
 
   private <T extends Message> void checkReferences(

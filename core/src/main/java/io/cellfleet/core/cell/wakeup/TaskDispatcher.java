@@ -68,6 +68,9 @@ public final class TaskDispatcher {
    */
   private static final Duration MAX_CLAIMER_WAIT = Duration.ofMinutes(2);
 
+  /** A second less than the shortest margin of an expiry, which is that of an owner of 0.4.0. */
+  private static final Duration MAX_PROMPT_CLAIM_DURATION = Duration.ofSeconds(4);
+
   private static final TaskResult NOT_STARTED =
       TaskResult.newBuilder()
           .setError("not_started: The claim of the attempt took too long")
@@ -235,6 +238,9 @@ public final class TaskDispatcher {
     StoredTask task = Tasks.parseTask(grant);
     if (grant.isEmpty() || !endsBeforeExpiry(task, claimNanos)) {
       permit.release();
+      if (!grant.isEmpty()) {
+        recordFailure(workId, task, NOT_STARTED.getError());
+      }
       boolean mayHoldClaim =
           !grant.isEmpty()
               || (response.hasError()
@@ -269,9 +275,7 @@ public final class TaskDispatcher {
    * the cell's queue, and the store's date does not.
    */
   private boolean endsBeforeExpiry(StoredTask task, long claimNanos) {
-    return !scope.hasElapsed(
-            claimNanos,
-            clock.scaleToMonotonicClock(Duration.ofSeconds(Tasks.EXPIRY_MARGIN_SECONDS - 1)))
+    return !scope.hasElapsed(claimNanos, clock.scaleToMonotonicClock(MAX_PROMPT_CLAIM_DURATION))
         || clock.getLatestSeconds() + 1 + task.getTimeoutSeconds() < task.getDateSeconds();
   }
 

@@ -21,8 +21,12 @@ import java.util.stream.Stream;
  * reported an error or expired. The change that stores a task's outcome deletes the task.
  */
 public final class Tasks {
-  /** The time beyond its timeout after which an attempt without a result counts as failed. */
-  public static final int EXPIRY_MARGIN_SECONDS = 5;
+  /**
+   * The time beyond its timeout after which an attempt without a result counts as failed. It
+   * exceeds a request's deadline, so every claim that is answered leaves its attempt the whole
+   * timeout.
+   */
+  public static final int EXPIRY_MARGIN_SECONDS = 10;
 
   /** A node's bounds on the time differ by more than this only while a clock is wrong. */
   private static final int MAX_UNCERTAINTY_SECONDS = 5;

@@ -81,6 +81,23 @@ class BusyCellTaskTest {
   }
 
   @Test
+  void runsTaskWhileEveryCommitTakesSixSeconds() {
+    TestNode node = fleet.startNode("node");
+    attemptEnded.complete(null);
+    permitListener =
+        () ->
+            node.delayStoreRequests(
+                Duration.ofSeconds(6),
+                request ->
+                    request instanceof StoreRequest.Create create
+                        && create.key().startsWith("logs/"));
+
+    fleet.environment.scope.spawn(
+        node.node.handleClientRequest(TestFleet.buildCommand("cell").build()));
+    fleet.runSeconds(60);
+  }
+
+  @Test
   void storesResultThatNextOwnerCannotReceiveUntilLongAfterClaimHasExpired() {
     TestNode claimer = fleet.startNode("claimer");
     claimer.sendRequest(TestFleet.buildCommand("cell"));

@@ -35,7 +35,7 @@ class TasksTest {
     assertThat(applyStep(createClaim(1, 7), NOW_SECONDS)).isNotEmpty();
 
     assertThat(applyStep(createClaim(1, 8), NOW_SECONDS + 100)).isEmpty();
-    assertThat(applyStep(createClaim(2, 9), NOW_SECONDS + 14)).isEmpty();
+    assertThat(applyStep(createClaim(2, 9), NOW_SECONDS + 19)).isEmpty();
     assertThat(Tasks.parseTask(applyStep(createClaim(1, 7), NOW_SECONDS)).getAttemptNumber())
         .isEqualTo(1);
   }
@@ -43,15 +43,15 @@ class TasksTest {
   @Test
   void ignoresErrorButAcceptsOutcomeOfExpiredAttempt() {
     applyStep(createClaim(1, 7), NOW_SECONDS);
-    StoredTask second = Tasks.parseTask(applyStep(createClaim(2, 8), NOW_SECONDS + 15));
+    StoredTask second = Tasks.parseTask(applyStep(createClaim(2, 8), NOW_SECONDS + 20));
 
     applyStep(
-        createClaim(1, 7).setResult(TaskResult.newBuilder().setError("late")), NOW_SECONDS + 16);
+        createClaim(1, 7).setResult(TaskResult.newBuilder().setError("late")), NOW_SECONDS + 21);
     assertThat(Tasks.streamTasks(data)).containsExactly(second);
 
     StoredOutcome outcome = StoredOutcome.newBuilder().setResult(ByteString.EMPTY).build();
     applyStep(
-        createClaim(1, 7).setResult(TaskResult.newBuilder().setOutcome(outcome)), NOW_SECONDS + 16);
+        createClaim(1, 7).setResult(TaskResult.newBuilder().setOutcome(outcome)), NOW_SECONDS + 21);
     assertThat(Tasks.streamTasks(data)).isEmpty();
   }
 
@@ -59,7 +59,7 @@ class TasksTest {
   void doesNotPostponeTaskByErrorOfStoreDate() {
     applyStep(createClaim(1, 7), NOW_SECONDS, /* latestSeconds= */ NOW_SECONDS + 3_600);
 
-    assertThat(Tasks.findNextDateSeconds(data, 0)).isLessThanOrEqualTo(NOW_SECONDS + 20);
+    assertThat(Tasks.findNextDateSeconds(data, 0)).isLessThanOrEqualTo(NOW_SECONDS + 25);
   }
 
   private TaskStep.Builder createClaim(int attemptNumber, long claimId) {
