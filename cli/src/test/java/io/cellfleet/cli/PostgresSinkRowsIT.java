@@ -144,6 +144,26 @@ class PostgresSinkRowsIT {
     assertThat(listValues()).containsExactly("\"aé\"", "\"b\"", "\"c\"");
   }
 
+  /** A prepared statement keeps the plan of an earlier page, which may scan the whole table. */
+  @Test
+  void preparesNoStatement() throws IOException {
+    database = new PostgresServer(databaseDirectory, "UTF8");
+    startSink();
+    waitForChanges();
+    database.runQuery(
+        """
+        CREATE FUNCTION count_prepared() RETURNS bigint RETURN (SELECT count(*) FROM pg_prepared_statements);
+        ALTER TABLE cell_entries ADD COLUMN prepared_count bigint DEFAULT count_prepared()\
+        """);
+
+    for (int index = 0; index < 10; index++) {
+      applyChange("a", formatEntry("key" + index, "string", "1"));
+    }
+
+    assertThat(database.runQuery("SELECT max(prepared_count) FROM cell_entries"))
+        .containsExactly("0");
+  }
+
   @Test
   void refusesEncodingThatLacksCharacters() throws Exception {
     database = new PostgresServer(databaseDirectory, "LATIN1");

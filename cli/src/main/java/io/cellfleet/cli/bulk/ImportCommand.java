@@ -9,6 +9,7 @@ import io.cellfleet.cli.converter.AdminUrlConverter;
 import io.cellfleet.cli.inspection.BucketConnection;
 import io.cellfleet.cli.inspection.BucketOptions;
 import io.cellfleet.cli.inspection.CellSelection;
+import io.cellfleet.cli.inspection.ExampleSchema;
 import io.cellfleet.cli.operator.OperatorOptions;
 import io.cellfleet.cli.operator.Output;
 import io.cellfleet.cli.operator.ProgressPrinter;
@@ -146,6 +147,7 @@ public final class ImportCommand implements Runnable {
         BucketOptions.of(bucket, endpoint, options.getTrust()).openConnection()) {
       return connection
           .findSchema()
+          .map(ExampleSchema::replaceIfEmpty)
           .orElseThrow(() ->
               new CommandException(
                   "%s has no schema; check the prefix in --bucket".formatted(bucket)));

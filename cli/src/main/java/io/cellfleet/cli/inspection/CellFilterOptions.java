@@ -3,11 +3,8 @@ package io.cellfleet.cli.inspection;
 import com.google.common.collect.ImmutableSortedSet;
 import io.cellfleet.cli.CommandException;
 import io.cellfleet.core.proto.RecordedMember;
-import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.SchemaMember;
 import io.cellfleet.core.storage.ownership.ShardId;
-import io.cellfleet.executor.Application;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -77,21 +74,13 @@ final class CellFilterOptions {
   }
 
   private static Set<String> readDeclaredTypes(BucketOptions bucket) {
-    List<SchemaMember> members;
     try (BucketConnection connection = bucket.openConnection()) {
-      members = connection.findSchema().map(CellFilterOptions::listMembers).orElse(List.of());
+      return connection.findSchema().map(ExampleSchema::replaceIfEmpty).stream()
+          .flatMap(schema -> schema.getMembersList().stream())
+          .map(RecordedMember::getMember)
+          .filter(member -> member.getKind() == SchemaMember.Kind.CELL_TYPE)
+          .map(SchemaMember::getPath)
+          .collect(Collectors.toCollection(TreeSet::new));
     }
-    return members.stream()
-        .filter(member -> member.getKind() == SchemaMember.Kind.CELL_TYPE)
-        .map(SchemaMember::getPath)
-        .collect(Collectors.toCollection(TreeSet::new));
-  }
-
-  /** A fleet of the example cell types records a schema without members. */
-  private static List<SchemaMember> listMembers(RecordedSchema schema) {
-    String examplesJar = System.getProperty("cellfleet.examples", "");
-    return schema.getMembersCount() > 0 || examplesJar.isEmpty()
-        ? schema.getMembersList().stream().map(RecordedMember::getMember).toList()
-        : Application.load(List.of(Path.of(examplesJar))).describeSchema().getMembersList();
   }
 }
