@@ -23,7 +23,8 @@ class ExampleSchemaIT {
   void checksLinesForFleetOfExampleTypes() {
     System.setProperty(PROPERTY_NAME, "../examples/target/cellfleet-examples.jar");
     RecordedSchema schema = ExampleSchema.replaceIfEmpty(RecordedSchema.getDefaultInstance());
-    var parser = new ExportLineParser(new SchemaChecker(schema, /* allowsOutdatedOffsets= */ false));
+    var parser =
+        new ExportLineParser(new SchemaChecker(schema, /* allowsOutdatedOffsets= */ false));
     String line =
         """
         {"cell": {"type": "inventory", "id": "tea"}, "values": {"available": %s}}\
