@@ -11,11 +11,13 @@ import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.fleet.FleetIdStore;
+import io.cellfleet.core.storage.fleet.FleetIdStore.StoredId;
 import io.cellfleet.core.storage.history.HistorySettings;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.reader.BucketReader;
 import io.cellfleet.core.storage.schema.SchemaStore;
+import io.cellfleet.core.storage.settings.OriginStore;
 import io.cellfleet.core.storage.settings.SettingsStore;
 import java.time.Duration;
 import java.time.Instant;
@@ -102,7 +104,9 @@ public record Backup(
 
   public CompletableFuture<Progress> updateCopy(String sourceName, Optional<Instant> time) {
     return new FleetIdStore(source)
-        .findId()
+        .findStoredId(new OriginStore(scope, source))
+        // A plain copy does not have the id that was copied with it.
+        .thenApply(found -> found.filter(stored -> !stored.isCopy()).map(StoredId::getId))
         .thenCompose(id -> writeCopy(new CopyTarget(this, sourceName, id.orElse("")), time));
   }
 

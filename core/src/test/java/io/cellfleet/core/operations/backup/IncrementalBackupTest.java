@@ -8,6 +8,7 @@ import io.cellfleet.core.base.async.Counters;
 import io.cellfleet.core.base.async.TaskScope;
 import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.proto.BackupRequest;
+import io.cellfleet.core.proto.BucketOrigin;
 import io.cellfleet.core.proto.FleetRecord;
 import io.cellfleet.core.proto.RestoreRecord;
 import io.cellfleet.core.spi.ObjectStore;
@@ -101,6 +102,21 @@ class IncrementalBackupTest {
     assertThat(runBackup("source").exceptionNow()).hasMessageContaining("id='production'");
 
     assertThat(target.objects).isEqualTo(before);
+  }
+
+  @Test
+  void refusesPlainCopyOfFleetAsSource() {
+    putFleetId("production");
+    var _ = runBackup("source").resultNow();
+    FleetRecord copiedRecord =
+        FleetRecord.newBuilder()
+            .setId("production")
+            .setOrigin(BucketOrigin.newBuilder().setDateSeconds(1))
+            .build();
+
+    source.store.putObject(FleetIdStore.KEY, Frames.encode(FleetIdStore.KEY, copiedRecord));
+
+    assertThat(runBackup("source").exceptionNow()).hasMessageContaining("id='production'");
   }
 
   private void putFleetId(String id) {
