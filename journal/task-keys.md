@@ -1,7 +1,7 @@
 # Idempotency keys of tasks that survive a restore
 
 **Decision.** Every alarm, message and continuation stores a seed of 16 bytes. A client's command draws a random one. A handler derives the seeds of what it stores, and the keys of its
-tasks, from its trigger's seed, the cell, the target, and the number of earlier uses of that target in the call (`WorkSeeds`).
+tasks, from its trigger's seed, the cell, the target with a task's argument, and the number of earlier uses of that target in the call (`WorkSeeds`).
 
 ## Problem
 
@@ -10,7 +10,7 @@ A task's key was random for each run of the code that scheduled it. A restore, a
 
 ## Options
 
-None of the rejected options was built.
+Of the rejected options, only the key without the argument was built, in 713d1ff2.
 
 | Question | Option | Verdict |
 | --- | --- | --- |
@@ -18,8 +18,8 @@ None of the rejected options was built.
 | | Only a refusal unless `--allow-external-effects` | Every shop passes that option, and a replaced fleet has no such step |
 | | A random seed per cause | It covers one step. The second handler of a chain would get a new seed |
 | | **A seed that derives from the trigger's** | It covers chains of any length, across cells |
-| The task's argument | Hash it too | An argument with the time, or with an amount that a fixed version computes differently, would charge again |
-| | **Omit it** | If a second run schedules other tasks of a method, the *n*-th still gets the first run's *n*-th key. A provider that compares parameters refuses it |
+| The task's argument | Omit it | Chosen at first, on the guess that a provider refuses a used key with other parameters. It [lost new charges](bugs/backup/new-task-with-used-key.md) |
+| | **Hash it too** | An argument with the time, or with an amount that a fixed version computes differently, charges again, as in 0.4.0 (KI-90) |
 | The date of an alarm | Hash it too | "Charge in 10 s" would get another key in the second run |
 | | **Omit it** | The *n*-th period of a restored periodic alarm has the key of the *n*-th period before, which agrees with the restored state |
 | A client's command | Derive from its idempotency key | A client may use the key again after its retention, and the provider would drop that payment |

@@ -75,7 +75,7 @@ final class DurableFutures {
             transaction,
             method
                 .createTask()
-                .setIdempotencyKey(seeds.deriveTaskKey(method.getStoredName()))
+                .setIdempotencyKey(seeds.deriveTaskKey(method.getStoredName(), argument))
                 .setArgument(argument)
                 .setTraceParent(request.getTraceParent()));
     return createFuture(

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a result depends only on that seed, the cell, the target, and the number of earlier
  * results for the same target. So a handler that runs again after a restore, and each handler that
- * it causes, gives its tasks the keys of the first run. No argument is an input, because one that
- * contains the time would differ in the second run.
+ * it causes, gives its tasks the keys of the first run. A task's argument is part of its target,
+ * because the second run may pay for something else. The arguments of the steps before it are not.
  *
  * <p>Owned by the transaction's thread.
  */
@@ -48,8 +48,10 @@ final class WorkSeeds {
     return deriveNextSeed(hashTarget("continuation", method));
   }
 
-  String deriveTaskKey(String method) {
-    return HexFormat.of().formatHex(deriveNextSeed(hashTarget("task", method)).toByteArray());
+  String deriveTaskKey(String method, ByteString argument) {
+    return HexFormat.of()
+        .formatHex(
+            deriveNextSeed(hashTarget("task", method, argument.toStringUtf8())).toByteArray());
   }
 
   private ByteString deriveNextSeed(ByteString targetHash) {

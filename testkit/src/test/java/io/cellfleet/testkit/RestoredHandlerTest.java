@@ -38,10 +38,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cell is restored to a time at which it had work that has since scheduled tasks. */
 class RestoredHandlerTest {
-  /** {@code route} names the triggers between the command and the tasks, by their first letters. */
+  /**
+   * {@code route} names the triggers between the command and the tasks, by their first letters.
+   * After "T", the tasks' argument has the time, and after "s" the cell's state.
+   */
   record Order(String route, long timeSeconds) {}
 
   @Cell("shop")
@@ -54,11 +58,21 @@ class RestoredHandlerTest {
         case 'm' -> context.sendMessage(context.getCellId(), Shop::advanceOrder, next);
         case 'h' ->
             context.setHandler(context.<Order>gatherOutcomes(List.of()), Shop::payOrder, next);
+        case 'T' -> context.scheduleTask(Shop::chargeCard, next);
+        case 's' ->
+            context.scheduleTask(
+                Shop::chargeCard,
+                new Order(context.openValue("customer", String.class, "").get(), 0));
         default -> {
-          context.scheduleTask(Shop::chargeCard, next);
-          context.scheduleTask(Shop::chargeCard, next);
+          context.scheduleTask(Shop::chargeCard, new Order("", 0));
+          context.scheduleTask(Shop::chargeCard, new Order("", 0));
         }
       }
+    }
+
+    @Command
+    public void setCustomer(Order order) {
+      context.openValue("customer", String.class, "").set(order.route());
     }
 
     @Handler
@@ -106,6 +120,36 @@ class RestoredHandlerTest {
         .hasSize(4)
         .doesNotHaveDuplicates()
         .allMatch(key -> key.matches("[0-9a-f]{32}"));
+  }
+
+  @Test
+  void givesAnotherKeyToTaskThatPaysForSomethingElseAfterRestore() {
+    placeOrder("as");
+    CellState backup = cells.getState(CELL);
+    List<String> firstKeys = runHandlers();
+    restoreCell(backup, ApplicationState.extractRun(backup));
+    runCommand(
+        buildCommand()
+            .setMethod("setCustomer")
+            .setArgument(ByteString.copyFromUtf8("{\"route\":\"bob\",\"timeSeconds\":0}")));
+
+    assertThat(runHandlers()).hasSize(1).doesNotContainAnyElementsOf(firstKeys);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-90: Another argument can mean another payment",
+      withExceptions = AssertionError.class)
+  void schedulesTaskWhoseArgumentHasTimeUnderItsFirstKeyAfterRestore() {
+    placeOrder("aT");
+    CellState backup = cells.getState(CELL);
+    List<String> firstKeys = runHandlers();
+    checkState(firstKeys.size() == 1);
+
+    dateSeconds += 60;
+    restoreCell(backup, ApplicationState.extractRun(backup));
+
+    assertThat(runHandlers()).isEqualTo(firstKeys);
   }
 
   @Test
