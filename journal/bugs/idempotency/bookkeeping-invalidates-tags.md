@@ -12,4 +12,5 @@
 
 **Cost.** 25 more bytes in those changes.
 
-**Limit.** In a shard that `accept-loss` has rewritten, bookkeeping as a cell's first write still invalidates the tag `"0"`, because the range would otherwise admit the tags of a lost cell.
+**What went wrong.** At first the range was invalid in a shard that `accept-loss` had repaired, where a cell's first version jumps. A second model tester showed that a rejected call then still blocked `import` (`floor_blocks_import`).
+The range now starts at 0 there too, and the versions between 0 and the jump never match. `LostCellTest.keepsOnlyTagOfEmptyCellThroughBookkeeping` covers that.

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.cell.routing.ClientRequest;
 import io.cellfleet.core.cell.subscription.Subscriber;
+import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellReply;
 import io.cellfleet.core.proto.CellRequest;
@@ -15,6 +16,8 @@ import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.proto.Precondition;
+import io.cellfleet.core.proto.RestorePhase;
+import io.cellfleet.core.proto.RestoreStep;
 import io.cellfleet.core.proto.VersionSet;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.spi.StateSnapshot;
@@ -23,6 +26,8 @@ import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.ownership.ShardOwner;
 import io.cellfleet.core.storage.state.CellId;
+import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.MessageBalance;
 import io.cellfleet.core.storage.state.Outbox;
 import io.cellfleet.core.storage.state.Transaction;
 import io.cellfleet.core.storage.state.VersionFloor;
@@ -79,6 +84,40 @@ class LostCellTest {
       version = next.getReply().getVersion();
       assertThat(version).isEqualTo(newVersion + 1);
     }
+  }
+
+  @Test
+  void keepsOnlyTagOfEmptyCellThroughBookkeeping() {
+    long lostVersion = node.sendRequest(buildWrite("id", "first")).getReply().getVersion();
+    loseCell("id");
+    for (RestorePhase phase : List.of(RestorePhase.RESTORE_LOCKED, RestorePhase.RESTORE_UNLOCKED)) {
+      node.sendRequest(
+          buildCommand("id").setRestoreStep(RestoreStep.newBuilder().setNumber(1).setPhase(phase)));
+    }
+    assertThat(node.sendRequest(buildQuery("id")).getReply().getVersion())
+        .isGreaterThan(lostVersion);
+
+    assertThat(node.sendRequest(buildConditionalWrite("stale", lostVersion)).getError().getKind())
+        .isEqualTo(ErrorKind.PRECONDITION_FAILED);
+    assertThat(node.sendRequest(buildConditionalWrite("second", 0)).hasReply()).isTrue();
+  }
+
+  /** {@code restore --delete-newer} keeps only the new cells without messages. */
+  @Test
+  void newCellOfRepairedShardCountsAsHavingNoMessages() {
+    CellRequest write = buildWrite("id", "first").build();
+    CellChange change =
+        CellState.EMPTY.createChange(
+            new CellId(1, "type", "id"),
+            write,
+            runMethod(write, CellState.EMPTY.data()),
+            /* dateSeconds= */ 0,
+            VersionFloor.getFloor(VersionFloor.getNextFloorGeneration(1)));
+
+    CellState state = CellState.EMPTY.applyChange(change);
+
+    assertThat(MessageBalance.mayHaveMessages(state.data())).isFalse();
+    assertThat(Outbox.hasFinishedMessages(state.data())).isFalse();
   }
 
   @Test

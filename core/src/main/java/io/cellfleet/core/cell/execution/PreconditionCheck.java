@@ -32,9 +32,9 @@ public final class PreconditionCheck {
     if (tags.getAny()) {
       return !ApplicationState.isEmpty(state);
     }
-    long lowestVersion = EquivalentVersions.findLowestVersion(state);
+
     return tags.getVersionsList().stream()
-        .anyMatch(version -> lowestVersion <= version && version <= state.version());
+        .anyMatch(version -> EquivalentVersions.isEquivalent(state, version));
   }
 
   private static String describeMismatch(VersionSet tags, CellState state) {

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -107,12 +108,20 @@ public final class RestorePlan {
 
   /**
    * Throws {@link RestoreException} if a message has crossed the boundary of the selection since
-   * the backup. {@code currentSum} is the sum of the balances that the selected cells have now.
+   * the backup. {@code lockedSum} is the sum of the balances that the selected cells had when they
+   * were locked, if that is known.
    */
-  void checkBalance(long currentSum) {
+  void checkBalance(OptionalLong lockedSum) {
+    if (options.selectsEveryCell() || options.allowExternalEffects()) {
+      return;
+    }
+    long currentSum =
+        lockedSum.orElseThrow(() ->
+            new RestoreException(
+                "cannot tell whether the selected cells have exchanged messages with unselected ones, because an owner or an interrupted restore ran release 0.4.0. Upgrade every node, select all cells, or pass --allow-external-effects"));
     // The backup may be from another fleet, or have counted only one end of a message.
     boolean isClosed = currentSum == balanceSum || (currentSum == 0 && !hasUnselectedCells);
-    if (!isClosed && !options.selectsEveryCell() && !options.allowExternalEffects()) {
+    if (!isClosed) {
       throw new RestoreException(
           "the selected cells have exchanged messages with unselected ones since the backup, so only"
               + " one end of each would be undone. Select both ends (a cell that the backup lacks"

@@ -6,6 +6,7 @@ import io.cellfleet.core.proto.RestoreRecord;
 import io.cellfleet.core.proto.RestoreRecordUpdate;
 import io.cellfleet.core.storage.restore.RestoreRecordStore;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -96,8 +97,10 @@ public final class RestoreRecordWriter {
         });
   }
 
-  CompletableFuture<Void> beginReplacing() {
-    return writeRecord(record, record.toBuilder().setReplacing(true));
+  CompletableFuture<Void> beginReplacing(OptionalLong balanceSum) {
+    RestoreRecord.Builder next = record.toBuilder().setReplacing(true);
+    balanceSum.ifPresent(next::setBalanceSum);
+    return writeRecord(record, next);
   }
 
   CompletableFuture<Void> endRestore() {

@@ -12,6 +12,7 @@ import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.base.config.Tuning;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.RestorePhase;
+import io.cellfleet.core.proto.RestoreRecord;
 import io.cellfleet.core.proto.RestoreReply;
 import io.cellfleet.core.proto.RestoreStep;
 import io.cellfleet.core.storage.state.ApplicationState;
@@ -19,6 +20,7 @@ import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.core.storage.state.Outbox;
 import java.util.HashSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -78,7 +80,9 @@ public record RestoreRun(
               .thenApply(_ -> checkLockedCells(locker))
               .exceptionallyCompose(failure -> abortUnlessReplacing(failure, locker))
               .thenCompose(cancellations ->
-                  records.beginReplacing().thenCompose(_ -> replaceCells(locker, cancellations)))
+                  records
+                      .beginReplacing(findBalanceSum(locker))
+                      .thenCompose(_ -> replaceCells(locker, cancellations)))
               .thenCompose(_ -> records.endRestore())
               .thenRun(listener::onEnded)
               .thenCompose(_ -> unlockCells(locker.getLockedCells()));
@@ -98,15 +102,21 @@ public record RestoreRun(
             plan.checkTasks(
                 locker.getTaskCount(), "are pending now, and would be dropped without an outcome"),
         listener::checkLaterEffects,
-        () -> {
-          // An earlier run has passed this check, and has left the balances of only some cells.
-          if (!records.getRecord().getReplacing()) {
-            locker.computeBalanceSum().ifPresent(plan::checkBalance);
-          }
-        },
+        () -> plan.checkBalance(findBalanceSum(locker)),
         () -> locker.getLockedCells().forEach(cell -> checkReplacementSize(cell, cancellations)));
     listener.onLocked(locker.getLockedCells().size());
     return cancellations;
+  }
+
+  /**
+   * Returns the sum of the balances before any run replaced a cell, which replaces its balance too.
+   */
+  private OptionalLong findBalanceSum(CellLocker locker) {
+    RestoreRecord record = records.getRecord();
+    if (!record.getReplacing()) {
+      return locker.computeBalanceSum();
+    }
+    return record.hasBalanceSum() ? OptionalLong.of(record.getBalanceSum()) : OptionalLong.empty();
   }
 
   private void checkReplacementSize(CellId cell, Cancellations cancellations) {

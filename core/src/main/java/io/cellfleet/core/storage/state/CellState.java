@@ -70,13 +70,14 @@ public record CellState(long version, Table data, Table replies, long wakeupDate
    */
   public CellChange createChange(
       CellId cellId, CellRequest command, ExecutionResult result, long dateSeconds, long floor) {
-    long newVersion = result.mutations().isEmpty() ? version : version + 1;
+    boolean storesFloor = needsFloor(floor) && !result.mutations().isEmpty();
+    long newVersion =
+        result.mutations().isEmpty() ? version : version + 1 + (storesFloor ? floor : 0);
     ByteString mutations =
         UnsafeByteOperations.unsafeWrap(
-            SortedRun.encode(EquivalentVersions.extendRange(this, command, result.mutations())));
-    // The range then ends below the version, so it does not admit the tags of a lost cell.
-    if (needsFloor(floor) && !result.mutations().isEmpty()) {
-      newVersion += floor;
+            SortedRun.encode(
+                EquivalentVersions.extendRange(this, newVersion, command, result.mutations())));
+    if (storesFloor) {
       mutations =
           SortedRun.merge(
               SortedRun.openCursor(Outbox.encodeSequence(floor)),

@@ -18,8 +18,15 @@ import java.util.Set;
 public final class EquivalentVersions {
   private EquivalentVersions() {}
 
-  /** Returns the lowest version at which the cell's code and alarms had what {@code state} has. */
-  public static long findLowestVersion(CellState state) {
+  /** Returns whether the cell's code and alarms had at {@code version} what {@code state} has. */
+  public static boolean isEquivalent(CellState state, long version) {
+    // The versions between 0 and the floor are those of a lost cell.
+    return findLowestVersion(state) <= version
+        && version <= state.version()
+        && (version == 0 || version >= VersionFloor.roundDown(state.version()));
+  }
+
+  private static long findLowestVersion(CellState state) {
     ByteString range = state.data().get(SystemKeys.EQUIVALENT_VERSIONS);
     return range != null && SystemKeys.decodeLong(range.substring(Long.BYTES)) == state.version()
         ? SystemKeys.decodeLong(range)
@@ -31,7 +38,10 @@ public final class EquivalentVersions {
    * them if they are bookkeeping.
    */
   static Map<ByteString, Optional<ByteString>> extendRange(
-      CellState state, CellRequest command, Map<ByteString, Optional<ByteString>> mutations) {
+      CellState state,
+      long newVersion,
+      CellRequest command,
+      Map<ByteString, Optional<ByteString>> mutations) {
     if (!isBookkeeping(command, mutations.keySet())) {
       return mutations;
     }
@@ -40,7 +50,7 @@ public final class EquivalentVersions {
         SystemKeys.EQUIVALENT_VERSIONS,
         Optional.of(
             SystemKeys.encodeLong(findLowestVersion(state))
-                .concat(SystemKeys.encodeLong(state.version() + 1))));
+                .concat(SystemKeys.encodeLong(newVersion))));
     return extended;
   }
 

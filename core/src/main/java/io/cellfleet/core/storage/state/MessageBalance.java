@@ -31,7 +31,8 @@ public final class MessageBalance {
   /** Returns false only if the cell has never sent or received a message. */
   public static boolean mayHaveMessages(Table data) {
     // Releases up to 0.4.0 write no balance, but leave one of these keys.
-    return data.countBytes(SystemKeys.OUTBOX_SEQUENCE, SystemKeys.CONTINUATION_PREFIX) > 0
+    return Outbox.countSequences(data) > 0
+        || data.countBytes(SystemKeys.OUTBOX_PREFIX, SystemKeys.CONTINUATION_PREFIX) > 0
         || readBalance(data) != 0;
   }
 

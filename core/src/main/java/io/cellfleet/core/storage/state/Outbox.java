@@ -121,9 +121,14 @@ public final class Outbox {
    * Continuations and tasks also take sequence numbers, and so count as such messages.
    */
   public static boolean hasFinishedMessages(StateSnapshot state) {
-    ByteString lastSequence = state.get(SystemKeys.OUTBOX_SEQUENCE);
-    return lastSequence != null
-        && SystemKeys.decodeLong(lastSequence) > streamEntries(state).count();
+    return countSequences(state) > streamEntries(state).count();
+  }
+
+  /** Returns how many sequence numbers the cell has taken since its {@link VersionFloor}. */
+  static long countSequences(StateSnapshot state) {
+    ByteString stored = state.get(SystemKeys.OUTBOX_SEQUENCE);
+    long lastSequence = stored == null ? 0 : SystemKeys.decodeLong(stored);
+    return lastSequence - VersionFloor.roundDown(lastSequence);
   }
 
   /** Reads all entries lazily, ordered by receiver and then by sequence. */

@@ -20,6 +20,13 @@ public final class VersionFloor {
     return generation / GENERATIONS_PER_FLOOR * VERSIONS_PER_FLOOR;
   }
 
+  /**
+   * Returns the floor from which a cell has counted up to the version or sequence {@code number}.
+   */
+  static long roundDown(long number) {
+    return number / VERSIONS_PER_FLOOR * VERSIONS_PER_FLOOR;
+  }
+
   /** Returns the first generation with a higher floor than {@code generation}. */
   public static long getNextFloorGeneration(long generation) {
     return (generation / GENERATIONS_PER_FLOOR + 1) * GENERATIONS_PER_FLOOR;

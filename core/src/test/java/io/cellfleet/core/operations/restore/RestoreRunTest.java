@@ -4,16 +4,22 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.OutboxEntry;
 import io.cellfleet.core.proto.RestorePhase;
 import io.cellfleet.core.proto.RestoreRecord;
 import io.cellfleet.core.proto.RestoreRecordUpdate;
 import io.cellfleet.core.proto.RestoreReply;
+import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.restore.RestoreRecordStore;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
+import io.cellfleet.core.storage.state.Inbox;
+import io.cellfleet.core.storage.state.MessageBalance;
+import io.cellfleet.core.storage.state.Transaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -25,10 +31,13 @@ class RestoreRunTest {
 
   private static final CellId CELL = new CellId(CellId.computeHash("shop", ID), "shop", ID);
 
-  /** A fleet whose only cell has 64 pending messages to itself. */
+  /** A fleet whose only cell by default has 64 pending messages to itself. */
   private static final class StubFleet implements RestoreTarget, RestoreRun.Listener {
     final List<RestorePhase> phases = new ArrayList<>();
     RestoreRecord record = RestoreRecord.getDefaultInstance();
+    int messageCount = 64;
+    OptionalLong balance = OptionalLong.empty();
+    boolean failsReplacement;
 
     @Override
     public CompletableFuture<RestoreRecord> readRecord() {
@@ -45,9 +54,13 @@ class RestoreRunTest {
     public CompletableFuture<Void> sendRequests(
         RequestSource source, BiConsumer<CellId, ByteString> replyHandler) {
       RestoreReply.Builder reply = RestoreReply.newBuilder();
-      for (int sequence = 1; sequence <= 64; sequence++) {
+      for (int sequence = 1; sequence <= messageCount; sequence++) {
         reply.addOutboxEntries(
             OutboxEntry.newBuilder().setSequence(sequence).setType(CELL.type()).setId(ID));
+      }
+      balance.ifPresent(reply::setMessageBalance);
+      if (failsReplacement && record.getReplacing()) {
+        return CompletableFuture.failedFuture(new IllegalStateException("interrupted"));
       }
       source.produceRequests(request -> {
         phases.add(request.getRestoreStep().getPhase());
@@ -93,6 +106,55 @@ class RestoreRunTest {
     assertThat(fleet.phases)
         .containsExactly(RestorePhase.RESTORE_LOCKED, RestorePhase.RESTORE_UNLOCKED);
     assertThat(RestoreRecordStore.isUnfinished(fleet.record)).isFalse();
+  }
+
+  @Test
+  void refusesSomeCellsIfTheirOwnerReportsNoBalance() {
+    var fleet = new StubFleet();
+
+    assertThat(restoreOneCell(fleet, CellState.EMPTY).exceptionNow()).hasMessageContaining("0.4.0");
+    assertThat(fleet.phases).doesNotContain(RestorePhase.RESTORE_REPLACED);
+  }
+
+  @Test
+  void checksBalanceOfOtherBackupWhenItTakesOverInterruptedRun() {
+    var transaction = new Transaction(CellState.EMPTY.data());
+    transaction.allowWrites();
+    Inbox.addReceipt(transaction, "message of an unselected cell");
+    var result = new ExecutionResult.Returned(ByteString.EMPTY, transaction.takeMutations());
+    CellState afterMessage =
+        CellState.EMPTY.applyChange(
+            CellState.EMPTY.createChange(CELL, CellRequest.getDefaultInstance(), result, 0));
+    var fleet = new StubFleet();
+    fleet.balance = OptionalLong.of(MessageBalance.readBalance(afterMessage.data()));
+    fleet.failsReplacement = true;
+    assertThat(restoreOneCell(fleet, afterMessage).exceptionNow()).hasMessage("interrupted");
+    fleet.failsReplacement = false;
+
+    assertThat(restoreOneCell(fleet, CellState.EMPTY).exceptionNow())
+        .hasMessageContaining("have exchanged messages");
+    assertThat(restoreOneCell(fleet, afterMessage)).isCompleted();
+  }
+
+  private static CompletableFuture<Void> restoreOneCell(StubFleet fleet, CellState backupState) {
+    fleet.messageCount = 0;
+    CellSource backup = handler -> handler.accept(CELL, backupState);
+    var options =
+        new RestoreOptions(
+            "backup",
+            CELL::equals,
+            "one cell",
+            /* deleteNewer= */ false,
+            /* allowExternalEffects= */ false);
+    return new RestoreRun(
+            new RestorePlan(options, backup),
+            backup,
+            _ -> {},
+            _ -> true,
+            fleet,
+            new RestoreRecordWriter(fleet, new SplittableRandom(fleet.record.getNumber())),
+            fleet)
+        .restoreCells(/* minNumber= */ 1);
   }
 
   @Test
