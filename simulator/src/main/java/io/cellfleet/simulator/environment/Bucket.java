@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /** The objects of one bucket, with S3's semantics. As in S3, equal bodies have equal ETags. */
 public final class Bucket {
@@ -17,8 +18,12 @@ public final class Bucket {
   private final int pageSize;
   private final DateErrors dateErrors = new DateErrors();
 
-  public Bucket(int pageSize) {
+  private final LongSupplier dateSeconds;
+
+  /** {@code dateSeconds} supplies the modification date of each object. */
+  public Bucket(int pageSize, LongSupplier dateSeconds) {
     this.pageSize = pageSize;
+    this.dateSeconds = dateSeconds;
   }
 
   /**
@@ -71,7 +76,7 @@ public final class Bucket {
 
   public StoreResult putObject(String key, ByteString body) {
     String etag = "\"" + Hashing.farmHashFingerprint64().hashBytes(body.toByteArray()) + "\"";
-    objects.put(key, new StoreResult.Found(body, etag));
+    objects.put(key, new StoreResult.Found(body, etag, dateSeconds.getAsLong()));
     return new StoreResult.Stored(etag);
   }
 
@@ -85,7 +90,7 @@ public final class Bucket {
         object
             .body()
             .substring((int) Math.min(offset, size), (int) Math.min(offset + length, size));
-    return new StoreResult.Found(range, object.etag());
+    return new StoreResult.Found(range, object.etag(), object.modifiedSeconds());
   }
 
   private StoreResult replaceObject(StoreRequest.Replace request) {

@@ -26,7 +26,7 @@ public record World(
         queue,
         queue.getRandom(),
         trace,
-        new Bucket(pageSize),
+        new Bucket(pageSize, () -> START_DATE_SECONDS + queue.getNowNanos() / Nanos.SECOND),
         new FaultScope(queue, null),
         maxStoreLatencyNanos);
   }

@@ -37,7 +37,7 @@ final class ThrottledStore {
   private final RandomGenerator random;
   private final Supplier<Measurements> measurements;
   private final OwnershipObserver ownership;
-  private final Bucket bucket = new Bucket(PAGE_SIZE);
+  private final Bucket bucket = new Bucket(PAGE_SIZE, /* dateSeconds= */ () -> 0);
   private RateLimit writeLimit;
   private RateLimit readLimit;
   private BiFunction<StoreRequest, StoreResult, StoreResult> resultFilter = (_, result) -> result;
