@@ -6,10 +6,14 @@ import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.Alarm;
+import io.cellfleet.core.proto.ContinuationWithOutcomes;
 import io.cellfleet.core.proto.OutboxEntry;
+import io.cellfleet.core.proto.StoredTask;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.storage.state.Alarms;
+import io.cellfleet.core.storage.state.Continuations;
 import io.cellfleet.core.storage.state.Outbox;
+import io.cellfleet.core.storage.state.Tasks;
 import io.cellfleet.executor.StateKeys.DecodedKey;
 import io.cellfleet.executor.StateKeys.KeyFormat;
 import java.time.Instant;
@@ -26,14 +30,15 @@ import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
 
 /**
- * Describes the start of a cell's values, maps, alarms and undelivered messages as JSON.
+ * Describes the start of a cell's values, maps, alarms, undelivered messages, tasks and handlers as
+ * JSON.
  *
  * <p>Invariant: neither the result's size nor the work grows with the number of a map's entries.
  * Stored JSON is passed on as a string, so it can be truncated, and no reader rounds its numbers.
  * One thread owns each instance.
  */
 final class StateExcerpt {
-  /** For values, for maps, for alarms and for messages. */
+  /** For each list, such as that of the values. */
   static final int MAX_LIST_ENTRIES = 50;
 
   static final int MAX_MAP_ENTRIES = 20;
@@ -88,6 +93,12 @@ final class StateExcerpt {
         "messages",
         Outbox.streamEntries(state).filter(message -> !message.getDelivered()),
         this::writeMessage);
+    writeList("tasks", Tasks.streamTasks(state), this::writeTask);
+    writeList(
+        "handlers",
+        Continuations.streamContinuations(state)
+            .filter(handler -> !handler.getContinuation().getDiscarded()),
+        this::writeHandler);
   }
 
   /** Returns the key of each value, and the first key of each map. */
@@ -145,6 +156,22 @@ final class StateExcerpt {
         .writeStringProperty("id", message.getId())
         .writeStringProperty("method", message.getMethod());
     writeStoredJson(message.getArgument());
+  }
+
+  private void writeTask(StoredTask task) {
+    json.writeNumberProperty("sequence", task.getSequence())
+        .writeStringProperty("method", task.getMethod())
+        .writeNumberProperty("attemptNumber", task.getAttemptNumber());
+    writeStoredJson(task.getArgument());
+  }
+
+  private void writeHandler(ContinuationWithOutcomes handler) {
+    json.writeNumberProperty("sequence", handler.getContinuation().getSequence())
+        .writeStringProperty("method", handler.getContinuation().getMethod())
+        .writeNumberProperty(
+            "awaitedOutcomeCount",
+            handler.getOutcomesList().stream().filter(Continuations::isAwaited).count());
+    writeStoredJson(handler.getContinuation().getArgument());
   }
 
   private void writeStoredJson(ByteString stored) {

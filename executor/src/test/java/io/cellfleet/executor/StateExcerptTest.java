@@ -6,11 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.cellfleet.core.proto.Acknowledgement;
 import io.cellfleet.core.proto.Alarm;
+import io.cellfleet.core.proto.Continuation;
 import io.cellfleet.core.proto.OutboxEntry;
+import io.cellfleet.core.proto.StoredOutcome;
+import io.cellfleet.core.proto.StoredTask;
 import io.cellfleet.core.spi.ExecutionResult;
 import io.cellfleet.core.storage.state.CellId;
+import io.cellfleet.core.storage.state.Continuations;
 import io.cellfleet.core.storage.state.Outbox;
 import io.cellfleet.core.storage.state.Table;
+import io.cellfleet.core.storage.state.Tasks;
 import io.cellfleet.core.storage.state.Transaction;
 import java.util.List;
 import java.util.function.Consumer;
@@ -58,8 +63,43 @@ final class StateExcerptTest {
                         "json": "{}", "omittedBytes": 0}]},
                      "messages": {"hasMore": false, "entries": [
                        {"sequence": 2, "type": "stock", "id": "tea", "method": "reserve",
-                        "json": "{}", "omittedBytes": 0}]}}\
+                        "json": "{}", "omittedBytes": 0}]},
+                     "tasks": {"hasMore": false, "entries": []},
+                     "handlers": {"hasMore": false, "entries": []}}\
                     """));
+  }
+
+  @Test
+  void describesTasksAndHandlers() {
+    Table state =
+        applyTransaction(
+            builder.buildState().data(),
+            transaction -> {
+              Tasks.addTask(
+                  transaction,
+                  StoredTask.newBuilder()
+                      .setMethod("charge")
+                      .setAttemptNumber(3)
+                      .setArgument(EMPTY_OBJECT));
+              Continuations.addContinuation(
+                  transaction,
+                  Continuation.newBuilder().setMethod("record").setArgument(EMPTY_OBJECT),
+                  List.of(
+                      StoredOutcome.getDefaultInstance(), Continuations.createFailure("a", "b")));
+            });
+
+    JsonNode excerpt = describeState(state, "");
+
+    assertThat(excerpt.at("/tasks/entries").toString())
+        .isEqualTo(
+            """
+            [{"sequence":1,"method":"charge","attemptNumber":3,"json":"{}","omittedBytes":0}]\
+            """);
+    assertThat(excerpt.at("/handlers/entries").toString())
+        .isEqualTo(
+            """
+            [{"sequence":2,"method":"record","awaitedOutcomeCount":1,"json":"{}","omittedBytes":0}]\
+            """);
   }
 
   @Test

@@ -440,6 +440,23 @@ final class DashboardTest {
   }
 
   @Test
+  void showsPendingTasksAndHandlersOfCellWithoutState() {
+    answerLookups(
+        """
+        {"knownTypes": ["cart"], "values": {"entries": []}, "maps": {"entries": []},
+         "alarms": {"entries": []}, "messages": {"entries": []},
+         "tasks": {"entries": [{"method": "chargeCard", "attemptNumber": 3, "json": "{}"}]},
+         "handlers": {"entries": [{"method": "recordPayment", "awaitedOutcomeCount": 1, "json": "{}"}]}}\
+        """);
+    signIn(TOKEN);
+
+    lookUpCell("cart", "1");
+
+    waitForText("#cell", "chargeCard 3 {}");
+    waitForText("#cell", "recordPayment 1 {}");
+  }
+
+  @Test
   void tellsEmptyCellFromUnknownTypeAndFromOwnerOfPreviousRelease() {
     answerLookups(EMPTY_CELL);
     signIn(TOKEN);

@@ -20,6 +20,8 @@ import { createElement, escapeInvisible, formatBytes, formatCount, formatTime } 
  * @property {{entries: (Excerpt<{key: string, omittedKeyBytes: number}> & {name: string, size: number})[], hasMore: boolean}} maps
  * @property {Excerpt<{name: string, time: string, method: string}>} alarms
  * @property {Excerpt<{type: string, id: string, method: string}>} messages
+ * @property {Excerpt<{method: string, attemptNumber: number}>} [tasks] An owner of 0.4.0 reports neither tasks nor handlers.
+ * @property {Excerpt<{method: string, awaitedOutcomeCount: number}>} [handlers]
  */
 
 const form = /** @type {HTMLFormElement} */ (document.getElementById("lookup"));
@@ -64,8 +66,8 @@ function setStatus(className, text) {
 }
 
 /** @type {(cell: Cell) => void} */
-function renderCell({ type, id, owner, version, knownTypes, values, maps, alarms, messages }) {
-  const isEmpty = [values, maps, alarms, messages].every((excerpt) => excerpt.entries.length === 0);
+function renderCell({ type, id, owner, version, knownTypes, values, maps, alarms, messages, tasks, handlers }) {
+  const isEmpty = [values, maps, alarms, messages, tasks, handlers].every((excerpt) => !excerpt?.entries.length);
   if (isEmpty && !knownTypes.includes(type)) {
     return setStatus("error", `The application on ${owner} has no type "${type}". It has: ${knownTypes.join(", ")}`);
   }
@@ -80,6 +82,12 @@ function renderCell({ type, id, owner, version, knownTypes, values, maps, alarms
     ...(maps.hasMore ? [createElement("p", "", "The cell has further maps.")] : []),
     ...renderExcerpt("Alarms", ["Name", "Time", "Method", "Argument"], alarms, (alarm) => [alarm.name, alarm.time, alarm.method]),
     ...renderExcerpt("Pending messages", ["Receiver", "Method", "Argument"], messages, (message) => [`${message.type}/${message.id}`, message.method]),
+    ...(tasks && handlers
+      ? [
+          ...renderExcerpt("Pending tasks", ["Method", "Attempts", "Argument"], tasks, (task) => [task.method, String(task.attemptNumber)]),
+          ...renderExcerpt("Pending handlers", ["Method", "Awaited outcomes", "Argument"], handlers, (handler) => [handler.method, String(handler.awaitedOutcomeCount)]),
+        ]
+      : [createElement("p", "", `${owner} runs an earlier release, which does not report pending tasks and handlers.`)]),
   );
 }
 
