@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,6 +71,26 @@ class OperatorCommandsTest {
     assertThat(result.stdout())
         .contains("n1 may refuse new idempotency keys in 300 minutes", "100.0 MiB of 300.0 MiB")
         .containsOnlyOnce("may refuse");
+  }
+
+  @Test
+  void statusReadsNoRecordOfBucketThroughNodeWithLapsedLease() {
+    ObjectNode node = createNode("n1", "lease_lapsed", "v1");
+    addRoute("/v1/fleet", 200, NodeJson.encodeFleet("n1", List.of(node)));
+    addRoute("/v1/fleet/rollout-gate", 503, "{\"reasons\": [\"Node n1 is not ready\"]}");
+    var readCount = new AtomicInteger();
+    for (String path : List.of("/v1/fleet/rollout", "/v1/restore/status")) {
+      server.addRoute(
+          path,
+          _ -> {
+            readCount.incrementAndGet();
+            return new StubServer.Response(503, "{}");
+          });
+    }
+
+    assertThat(runCommand(environment, "status").stdout())
+        .contains("Restore: unknown, because n1 has not renewed its lease");
+    assertThat(readCount).hasValue(0);
   }
 
   @Test

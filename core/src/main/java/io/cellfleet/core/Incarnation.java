@@ -101,7 +101,15 @@ final class Incarnation {
             context, storage, cluster, log, ownership, recovery, handoff, cells.tasks);
     rollout =
         new RolloutSubsystem(
-            context, initialLease, cluster, ownership, activity, log, shardState, recovery);
+            context,
+            initialLease,
+            storage.lease,
+            cluster,
+            ownership,
+            activity,
+            log,
+            shardState,
+            recovery);
     version = new VersionSubsystem(context, storage, cluster, ownership, log, recovery);
     BackupSubsystem.register(context, storage, cells);
     HistorySubsystem.register(context, storage, cluster);

@@ -8,7 +8,11 @@ import io.cellfleet.core.operations.rollout.GateQuery;
 import io.cellfleet.core.proto.CellError;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.simulator.environment.FaultKind;
+import io.cellfleet.simulator.environment.Nanos;
 import io.cellfleet.simulator.environment.NodeProcess;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +75,24 @@ class RolloutGateTest {
           node.recordRefusedMethod(request);
           return CompletableFuture.completedFuture(true);
         });
+  }
+
+  @Test
+  void reportsLateRenewalsInsteadOfSilentPeersDuringStoreOutage() {
+    NodeProcess process = fleet.initialNodes.getFirst();
+    var query = new GateQuery(1, Optional.empty(), false, false);
+    fleet.run.world.faults().startFault(FaultKind.STORE_OUTAGE, 1);
+
+    List<String> reasons = new ArrayList<>();
+    for (int step = 0; step < 40; step++) {
+      reasons.addAll(
+          fleet.callNode(process, (Node node) -> node.checkRolloutGate(query)).reasons());
+      fleet.run.queue.runFor(Nanos.SECOND / 10);
+    }
+
+    assertThat(reasons)
+        .anyMatch(reason -> reason.contains("late in renewing its lease"))
+        .noneMatch(reason -> reason.contains("does not answer"));
   }
 
   @Test

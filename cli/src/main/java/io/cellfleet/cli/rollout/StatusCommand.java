@@ -48,11 +48,23 @@ public final class StatusCommand implements Runnable {
     FleetView fleet = client.getFleet();
     List<FleetView.Node> nodes = fleet.nodes();
     RolloutGate gate = client.getRolloutGate(1, /* allowStarting= */ false, "");
+    // Both records are in the bucket, so their reads would only time out.
+    boolean isLeaseLapsed =
+        fleet
+            .findNode(fleet.servedBy())
+            .filter(node -> node.state().equals("lease_lapsed"))
+            .isPresent();
     Optional<StoredRollout> rollout =
-        client
-            .findRolloutObject()
-            .flatMap(object -> StoredRollout.parseDocument(object.document()));
-    Optional<String> restore = client.describeUnfinishedRestore();
+        isLeaseLapsed
+            ? Optional.empty()
+            : client
+                .findRolloutObject()
+                .flatMap(object -> StoredRollout.parseDocument(object.document()));
+    Optional<String> restore =
+        isLeaseLapsed
+            ? Optional.of(
+                "unknown, because %s has not renewed its lease".formatted(fleet.servedBy()))
+            : client.describeUnfinishedRestore();
     output.printResult(
         new FleetStatus(
             nodes,

@@ -13,6 +13,7 @@ import io.cellfleet.core.cluster.membership.StatusExchange;
 import io.cellfleet.core.proto.NodeStatus;
 import io.cellfleet.core.shard.memory.MemoryBudget;
 import io.cellfleet.core.shard.recovery.OrphanScanner;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class RolloutGate {
   private final String nodeId;
+  private final LeaseKeeper ownLease;
   private final Membership membership;
   private final StatusExchange statuses;
   private final OrphanScanner orphans;
@@ -37,6 +39,7 @@ public final class RolloutGate {
 
   RolloutGate(
       String nodeId,
+      LeaseKeeper ownLease,
       Membership membership,
       StatusExchange statuses,
       OrphanScanner orphans,
@@ -44,6 +47,7 @@ public final class RolloutGate {
     this.versions = versions;
     this.orphans = orphans;
     this.nodeId = nodeId;
+    this.ownLease = ownLease;
     this.membership = membership;
     this.statuses = statuses;
   }
@@ -79,10 +83,7 @@ public final class RolloutGate {
             .distinct()
             .filter(suspect -> membership.findEndedLease(suspect).isEmpty())
             .toList();
-    suspects.forEach(suspect ->
-        reasons.add(
-            "Node %s does not answer all of its peers"
-                .formatted(Objects.toString(membership.findMember(suspect), suspect))));
+    suspects.forEach(suspect -> reasons.add(describeSuspect(suspect)));
     if (fleet.stream().filter(status -> status.getGateViolationsCount() > 0).count()
             + suspects.size()
         < query.maxUnavailable()) {
@@ -105,6 +106,23 @@ public final class RolloutGate {
     checkCapacity(Multimaps.filterValues(fleetByVersion, NodeStatus::getAcceptingShards), query)
         .ifPresent(reasons::add);
     return reasons;
+  }
+
+  /** A node is also suspected if it answers but cannot renew its lease, as in a store outage. */
+  private String describeSuspect(String incarnation) {
+    Member member = membership.findMember(incarnation);
+    boolean isSelf = incarnation.equals(membership.getOwnIncarnation());
+    boolean isOwnLeaseOverdue = !ownLease.isRenewedWithin(LeaseKeeper.OVERDUE_AGE);
+    boolean isLeaseOverdue =
+        member == null
+            ? isSelf && isOwnLeaseOverdue
+            : member.isResponsive() && (member.isStalled() || isOwnLeaseOverdue);
+    return "Node %s %s"
+        .formatted(
+            isSelf ? nodeId : Objects.toString(member, incarnation),
+            isLeaseOverdue
+                ? "is late in renewing its lease in the store"
+                : "does not answer all of its peers");
   }
 
   /**

@@ -11,6 +11,7 @@ import io.cellfleet.core.shard.ShardStateSubsystem;
 import io.cellfleet.core.shard.activity.ActivitySubsystem;
 import io.cellfleet.core.shard.ownership.OwnershipSubsystem;
 import io.cellfleet.core.shard.recovery.RecoverySubsystem;
+import io.cellfleet.core.storage.lease.LeaseKeeper;
 import java.util.List;
 
 /** The rollout gate, and this node's own objections to another drain. */
@@ -23,6 +24,7 @@ public final class RolloutSubsystem {
   public RolloutSubsystem(
       IncarnationContext context,
       Lease initialLease,
+      LeaseKeeper ownLease,
       ClusterSubsystem cluster,
       OwnershipSubsystem ownership,
       ActivitySubsystem activity,
@@ -44,7 +46,12 @@ public final class RolloutSubsystem {
             activity.history);
     gate =
         new RolloutGate(
-            config.nodeId(), cluster.membership, cluster.statuses, recovery.orphans, sampleFetcher);
+            config.nodeId(),
+            ownLease,
+            cluster.membership,
+            cluster.statuses,
+            recovery.orphans,
+            sampleFetcher);
 
     context.registry().addStatusFields(status -> status.addAllGateViolations(listViolations()));
   }
