@@ -5,6 +5,7 @@ import io.cellfleet.api.CellContext;
 import io.cellfleet.api.Command;
 import io.cellfleet.api.CommandReply;
 import io.cellfleet.api.DurableFuture;
+import io.cellfleet.api.ElementKey;
 import io.cellfleet.api.Handler;
 import io.cellfleet.api.InvalidArgumentException;
 import io.cellfleet.api.Outcome;
@@ -12,6 +13,7 @@ import io.cellfleet.api.Query;
 import io.cellfleet.api.Range;
 import io.cellfleet.api.RejectionException;
 import io.cellfleet.api.StoredMap;
+import io.cellfleet.api.StoredValue;
 import io.cellfleet.api.Task;
 import io.cellfleet.api.TaskContext;
 import java.io.IOException;
@@ -26,6 +28,7 @@ import java.util.Optional;
  * <p>A checkout asks the {@link Inventory} of each SKU for stock. If any of them has too little,
  * the cart releases what the others have reserved. {@link #placeOrder} does that with calls, takes
  * a payment and returns the result. {@link #startCheckout} uses messages, and returns at once.
+ * {@link #submitCart} is the checkout of the shop page, which also keeps a rejected order's items.
  */
 @Cell("cart")
 public final class Cart {
@@ -35,7 +38,7 @@ public final class Cart {
 
   public record Total(String sku, long quantity) {}
 
-  public record Item(String sku, long quantity, Optional<String> note) {}
+  public record Item(@ElementKey String sku, long quantity, Optional<String> note) {}
 
   public record Items(List<Item> items) {}
 
@@ -56,6 +59,14 @@ public final class Cart {
   public record Timeout(@Range(min = 0) int seconds) {}
 
   public record Expiry(Optional<Instant> expiresAt) {}
+
+  /** {@code latestOrder} is that of the latest {@link #submitCart}. */
+  public record Summary(List<Item> items, Optional<Order> latestOrder) {}
+
+  /** Has the items, because an order does not have their notes. */
+  private record Submission(Optional<String> orderId, List<Item> items) {
+    static final Submission NONE = new Submission(Optional.empty(), List.of());
+  }
 
   private record Line(long quantity, Optional<String> note) {
     static final Line EMPTY = new Line(0, Optional.empty());
@@ -123,6 +134,27 @@ public final class Cart {
             .toList();
     return context.deferReply(
         context.gatherOutcomes(reservations), Cart::recordReservations, checkout);
+  }
+
+  /**
+   * Like {@link #placeOrder}, for a customer: a rejected order's items return to the cart, {@link
+   * #getSummary} reports the order, and the next one is refused until this one has ended.
+   */
+  @Command
+  public CommandReply<Order> submitCart(Checkout checkout) {
+    Summary summary = getSummary();
+    if (summary.latestOrder().filter(order -> order.status() == Order.Status.PENDING).isPresent()) {
+      throw new RejectionException("checkout_in_progress", "The cart has a pending order");
+    }
+    openSubmission().set(new Submission(Optional.of(checkout.orderId()), summary.items()));
+    return placeOrder(checkout);
+  }
+
+  @Query
+  public Summary getSummary() {
+    return new Summary(
+        listItems(new Page(Optional.empty(), Optional.of(MAX_ORDER_LINES))).items(),
+        openSubmission().get().orderId().flatMap(openOrders()::get));
   }
 
   @Handler
@@ -199,11 +231,22 @@ public final class Cart {
   public CommandReply<Order> recordReleases(
       Cancellation cancellation, List<Outcome<Inventory.Stock>> outcomes) {
     Order order = openOrders().get(cancellation.orderId()).orElseThrow();
+    Submission submission = openSubmission().get();
+    if (submission.orderId().equals(Optional.of(order.orderId()))) {
+      submission.items().forEach(this::restoreItem);
+    }
     return CommandReply.of(
         saveOrder(
             order
                 .replaceState(Order.LineState.RELEASING, Order.LineState.RELEASED)
                 .rejectOrder(cancellation.code())));
+  }
+
+  /** Limits the quantity instead of throwing, because a handler that throws is retried forever. */
+  private void restoreItem(Item item) {
+    Line line = lines.get(item.sku()).orElse(Line.EMPTY);
+    long quantity = line.quantity() + Math.min(item.quantity(), Long.MAX_VALUE - line.quantity());
+    lines.put(item.sku(), new Line(quantity, line.note().or(item::note)));
   }
 
   /** Moves every line to a new order, whose outcome {@link #getOrder} reports. */
@@ -339,6 +382,10 @@ public final class Cart {
   /** Opened on demand, because most requests need only the lines. */
   private StoredMap<String, Order> openOrders() {
     return context.openMap("orders", String.class, Order.class);
+  }
+
+  private StoredValue<Submission> openSubmission() {
+    return context.openValue("submission", Submission.class, Submission.NONE);
   }
 
   private StoredMap<String, Boolean> openPendingOrderIds() {

@@ -75,6 +75,38 @@ class ExamplesTest {
         .isEqualTo(remainingTea);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, card, CONFIRMED, 1", "5, declined, REJECTED, 3", "1, card, REJECTED, 3"})
+  void returnsItemsOfRejectedSubmissionToCart(
+      long stock, String paymentToken, Order.Status status, long expectedQuantity) {
+    addStock("tea", stock);
+    cart.callMethod(Cart::addItem, new Cart.Addition("tea", 2, Optional.of("gift")));
+
+    cart.startCommand(Cart::submitCart, new Cart.Checkout("1", Optional.of(paymentToken)));
+    addItem(cart, "tea", 1);
+    assertThatThrownBy(
+            () -> cart.callMethod(Cart::submitCart, new Cart.Checkout("2", Optional.empty())))
+        .hasFieldOrPropertyWithValue("code", "checkout_in_progress");
+    fleet.deliverMessages();
+    fleet.runTasks();
+    fleet.deliverMessages();
+
+    Cart.Summary summary = cart.callMethod(Cart::getSummary);
+    assertThat(summary.latestOrder()).map(Order::status).contains(status);
+    Optional<String> note = Optional.of("gift").filter(_ -> status == Order.Status.REJECTED);
+    assertThat(summary.items()).containsExactly(new Cart.Item("tea", expectedQuantity, note));
+  }
+
+  @Test
+  void returnsNoItemsAfterRejectionOfPlaceOrder() {
+    addItem(cart, "tea", 2);
+    cart.callMethod(Cart::submitCart, new Cart.Checkout("1", Optional.empty()));
+
+    cart.callMethod(Cart::placeOrder, new Cart.Checkout("2", Optional.empty()));
+
+    assertThat(cart.callMethod(Cart::getSummary).items()).isEmpty();
+  }
+
   @Test
   void refusesOrderIdThatDoesNotFitInReplyOfInventory() {
     String sku = "s".repeat(256);

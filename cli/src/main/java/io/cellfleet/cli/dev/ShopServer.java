@@ -1,15 +1,16 @@
 package io.cellfleet.cli.dev;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.Resources;
+import com.google.common.net.HostAndPort;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.cellfleet.api.Principal;
 import io.cellfleet.server.token.Grant;
 import io.cellfleet.server.token.TokenClaims;
 import io.cellfleet.server.token.TokenSigner;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -18,7 +19,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import tools.jackson.databind.json.JsonMapper;
@@ -32,13 +32,14 @@ final class ShopServer implements AutoCloseable {
   private static final List<String> SKUS =
       List.of(ID_PREFIX + "tea", ID_PREFIX + "coffee", ID_PREFIX + "cocoa");
   private static final Duration TOKEN_LIFETIME = Duration.ofMinutes(15);
-  private static final Pattern USER_QUERY = Pattern.compile("user=([\\w.-]{1,64})");
+  private static final Pattern USER_NAME = Pattern.compile("[\\w.-]{1,64}");
   private static final Map<String, String> CONTENT_TYPES_BY_PATH =
       Map.of(
           "/index.html", "text/html",
           "/style.css", "text/css",
           "/shop.js", "text/javascript",
-          "/fleet.js", "text/javascript");
+          "/fleet.js", "text/javascript",
+          "/nodes.js", "text/javascript");
 
   private record Session(
       String user, String cartId, List<String> skus, String token, List<URI> nodeUrls) {}
@@ -87,17 +88,21 @@ final class ShopServer implements AutoCloseable {
 
   /** A real shop would take the user from its login, and would let no customer restock. */
   private void sendSession(HttpExchange exchange) throws IOException {
-    Matcher query =
-        USER_QUERY.matcher(
-            requireNonNullElse(exchange.getRequestURI().getRawQuery(), "user=alice"));
-    if (!query.matches()) {
+    List<String> users =
+        new QueryStringDecoder(exchange.getRequestURI())
+            .parameters()
+            .getOrDefault("user", List.of("alice"));
+    if (users.size() > 1 || !USER_NAME.matcher(users.getFirst()).matches()) {
       sendResponse(
-          exchange, 400, "text/plain", "Expected ?user=NAME with 1 to 64 ASCII letters or digits");
+          exchange,
+          400,
+          "text/plain",
+          "Expected one ?user=NAME with 1 to 64 ASCII letters or digits");
       return;
     }
-    String user = query.group(1);
+    String user = users.getFirst();
     String cartId = ID_PREFIX + user;
-    List<String> cartMethods = List.of("addItem", "removeItem", "listItems", "placeOrder");
+    List<String> cartMethods = List.of("addItem", "removeItem", "getSummary", "submitCart");
     var claims =
         new TokenClaims(
             new Principal(user, Map.of()),
@@ -112,7 +117,13 @@ final class ShopServer implements AutoCloseable {
             System.getenv().getOrDefault("CELLFLEET_JWT_ISSUER", TokenClaims.DEFAULT_ISSUER),
             System.getenv().getOrDefault("CELLFLEET_JWT_AUDIENCE", TokenClaims.DEFAULT_AUDIENCE),
             claims);
-    List<URI> nodeUrls = IntStream.range(0, ports.nodeCount()).mapToObj(ports::getCellUrl).toList();
+    // The page limits its streams per origin, so each origin needs the connections of another host.
+    String host = HostAndPort.fromString(exchange.getRequestHeaders().getFirst("Host")).getHost();
+    List<URI> nodeUrls =
+        IntStream.range(0, ports.nodeCount())
+            .mapToObj(
+                index -> URI.create("http://" + host + ":" + ports.getCellUrl(index).getPort()))
+            .toList();
     String json =
         JsonMapper.shared().writeValueAsString(new Session(user, cartId, SKUS, token, nodeUrls));
     sendResponse(exchange, 200, "application/json", json);
