@@ -222,16 +222,11 @@ final class TransactionContext implements CellContext {
 
   /** Returns the schema path of a state whose name and types are valid. */
   private String checkState(String name, @Nullable Class<?> keyType, Class<?> valueType) {
-    try {
-      return guard.checkState(
-          application,
-          request.getType(),
-          new StateDeclaration(
-              name, keyType, Primitives.wrap(valueType), /* conditional= */ false));
-    } catch (SchemaGuard.StateRefusedError error) {
-      refusal = error.result;
-      throw error;
-    }
+    return guard.checkState(
+        application,
+        request.getType(),
+        new StateDeclaration(name, keyType, Primitives.wrap(valueType), /* conditional= */ false),
+        result -> refusal = result);
   }
 
   @Override

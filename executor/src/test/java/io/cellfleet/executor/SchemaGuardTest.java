@@ -3,19 +3,24 @@ package io.cellfleet.executor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.cellfleet.api.Cell;
 import io.cellfleet.api.CellContext;
 import io.cellfleet.api.Command;
+import io.cellfleet.api.Handler;
+import io.cellfleet.api.Outcome;
 import io.cellfleet.api.StoredValue;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.StoredClass;
 import io.cellfleet.core.spi.AcceptedSchema;
+import io.cellfleet.core.spi.ClassRecorder;
 import io.cellfleet.core.storage.schema.ClassHistory;
 import io.cellfleet.core.storage.schema.SchemaHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,18 +50,37 @@ class SchemaGuardTest {
     }
   }
 
+  @Cell("ledger")
+  record Ledger(CellContext context) {
+    @Command
+    public Balance addToEachDay(Deposit deposit) {
+      long total = 0;
+      for (int day = 0; day < 100; day++) {
+        var cents = context.openValue("day-%d".formatted(day), long.class, 0L);
+        cents.set(cents.get() + deposit.cents());
+        total += cents.get();
+      }
+      return new Balance(total);
+    }
+
+    @Handler
+    public void recordBalance(Deposit deposit, Outcome<Balance> outcome) {}
+  }
+
   private static final String DEPOSIT = "{'state':'cash','cents':5}";
 
-  private final Application application = Application.fromClasses(List.of(Account.class));
+  private final Application application =
+      Application.fromClasses(List.of(Account.class, Ledger.class));
   private final ApplicationSchema schema = application.describeSchema();
   private final TestHost host = new TestHost(application, ExecutionLimits.DEFAULT);
   private final List<String> requestedPaths = new ArrayList<>();
+  private final AtomicInteger requestCount = new AtomicInteger();
   private volatile RecordedSchema recorded =
       SchemaHistory.addVersion(RecordedSchema.getDefaultInstance(), schema);
   private volatile boolean storeAvailable = true;
 
   SchemaGuardTest() {
-    host.executor.enforceSchema(new AcceptedSchema(schema, recorded), this::recordClass);
+    host.executor.enforceSchema(new AcceptedSchema(schema, recorded), this::recordClasses);
   }
 
   @AfterEach
@@ -101,6 +125,35 @@ class SchemaGuardTest {
   }
 
   @Test
+  void recordsAllFormattedNamesOfCallInOneRequest() {
+    assertThat(host.callMethod("ledger/a/addToEachDay", DEPOSIT)).isEqualTo("{'cents':500}");
+    assertThat(host.callMethod("ledger/a/addToEachDay", DEPOSIT)).isEqualTo("{'cents':1000}");
+
+    assertThat(requestCount).hasValue(1);
+  }
+
+  @Test
+  void readsSchemaAgainAfterItHasRefusedResult() {
+    var guard = new SchemaGuard();
+    guard.enforceSchema(new AcceptedSchema(schema, recorded), this::recordClasses);
+    String path = "ledger.recordBalance().@outcome";
+    Runnable check =
+        () ->
+            guard.getOutcomeCheck().checkResult(path, Balance.class, ByteString.copyFromUtf8("{}"));
+    // As a restore on another node records it.
+    recorded = recorded.toBuilder().addOmissibleOutcomePaths(path + ".cents").build();
+
+    assertThatThrownBy(check::run).hasMessageContaining("The stored result lacks");
+    assertThat(
+            guard.runCall(
+                () -> CompletableFuture.completedFuture(Failure.INVALID_ARGUMENT.createResult(""))))
+        .isCompleted();
+
+    check.run();
+    assertThat(requestCount).hasValue(1);
+  }
+
+  @Test
   void refusesRenamedComponentAtItsFirstOpenAndAtStartUp() {
     StoredClass.Builder earlier =
         application
@@ -128,16 +181,14 @@ class SchemaGuardTest {
         .hasMessageContaining("account.cash.amount was removed");
   }
 
-  private CompletableFuture<AcceptedSchema> recordClass(StoredClass opened) {
-    requestedPaths.add(opened.getPath());
+  private CompletableFuture<ClassRecorder.Result> recordClasses(List<StoredClass> opened) {
+    requestCount.incrementAndGet();
+    opened.forEach(entry -> requestedPaths.add(entry.getPath()));
     if (!storeAvailable) {
       return CompletableFuture.failedFuture(new IllegalStateException("The store is unavailable"));
     }
-    return CompletableFuture.completedFuture(opened)
-        .thenApply(_ -> {
-          AcceptedSchema accepted = ClassHistory.addOpenedClass(recorded, schema, opened);
-          recorded = accepted.recorded();
-          return accepted;
-        });
+    ClassRecorder.Result result = ClassHistory.addOpenedClasses(recorded, schema, opened);
+    recorded = result.schema().recorded();
+    return CompletableFuture.completedFuture(result);
   }
 }

@@ -19,6 +19,7 @@ import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.StoredClass;
 import io.cellfleet.core.spi.AcceptedSchema;
 import io.cellfleet.core.spi.CellExecutor;
+import io.cellfleet.core.spi.ClassRecorder;
 import io.cellfleet.core.storage.schema.ClassHistory;
 import io.cellfleet.core.storage.schema.SchemaHistory;
 import io.cellfleet.core.storage.state.Alarms;
@@ -108,7 +109,7 @@ public final class TestFleet {
     schemaGuard = new SchemaGuard();
     schemaGuard.enforceSchema(
         new AcceptedSchema(declared, recordedSchema),
-        opened -> CompletableFuture.completedFuture(opened).thenApply(this::recordClass));
+        opened -> CompletableFuture.completedFuture(opened).thenApply(this::recordClasses));
   }
 
   private ApplicationSchema describeSchema(Application version, String versionName) {
@@ -120,12 +121,12 @@ public final class TestFleet {
         .build();
   }
 
-  private AcceptedSchema recordClass(StoredClass opened) {
-    AcceptedSchema accepted =
-        ClassHistory.addOpenedClass(
+  private ClassRecorder.Result recordClasses(List<StoredClass> opened) {
+    ClassRecorder.Result result =
+        ClassHistory.addOpenedClasses(
             recordedSchema, describeSchema(application, appVersion), opened);
-    recordedSchema = accepted.recorded();
-    return accepted;
+    recordedSchema = result.schema().recorded();
+    return result;
   }
 
   /** Returns a handle to a cell, which need not have been written. */

@@ -1,13 +1,17 @@
 package io.cellfleet.testkit;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each version's command counts its calls in the state that an expression names. */
 class ComputedStateNameTest {
@@ -47,6 +51,55 @@ class ComputedStateNameTest {
 
     assertThat(first.deployTo(fleet).runCommand(fleet, "100")).isEqualTo("2");
     assertThat(first.runCommand(fleet, "101")).isEqualTo("1");
+  }
+
+  @Test
+  void recordsSecondFamilyAfterAnyNumberOfNames() throws Exception {
+    CompiledVersion first = deployVersion("", "input");
+    for (int day = 0; day < 200; day++) {
+      first.runCommand(fleet, "day-" + day);
+    }
+    first.runCommand(fleet, "refund-1");
+
+    assertThatThrownBy(() -> deployVersion("", "input")).hasMessageContaining("c.refund-1");
+    assertThatThrownBy(() -> deployVersion(formatStates("day-*", "credit-*"), "input"))
+        .hasMessageContaining("has opened c.refund-1");
+    CompiledVersion second = deployVersion(formatStates("day-*", "refund-*", "tax-*"), "input");
+    assertThat(second.runCommand(fleet, "refund-1")).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tier1-, 10, tier2-1, c.tier#-#", "user-, 36, refund-1, c.*"})
+  void refusesNewDeclarationThatMayRenameUnrecordedName(
+      String prefix, int radix, String unrecordedName, String pattern) throws Exception {
+    CompiledVersion first = deployVersion("", "input");
+    for (int index = 0; index < 1000; index++) {
+      first.runCommand(fleet, prefix + Integer.toString(index, radix));
+    }
+    first.runCommand(fleet, unrecordedName);
+    String annotations = formatStates(prefix + "*", "credit-*");
+    String confirmation = "@Replaces(\"%s<unrecorded>\")".formatted(pattern);
+
+    assertThatThrownBy(() -> deployVersion(annotations, "input"))
+        .hasMessageContaining("c.credit-* is new")
+        .hasMessageContaining(confirmation);
+    deployVersion(annotations + confirmation, "input");
+    assertThat(deployVersion(annotations, "input").runCommand(fleet, prefix + "1")).isEqualTo("2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-80: Only an open tells a node a formatted name",
+      withExceptions = AssertionError.class)
+  void refusesRenameOfFormattedNameThatNoCallHasOpened() throws Exception {
+    // As after an upgrade from 0.4.0, which stored such states without recording their names.
+    deployVersion("", DAY_FORMAT);
+
+    assertThatThrownBy(() -> deployVersion("", DAY_FORMAT.replace("day", "date")));
+  }
+
+  private static String formatStates(String... names) {
+    return Stream.of(names).map(name -> DAY_STATE.replace("day-*", name)).collect(joining());
   }
 
   @Test

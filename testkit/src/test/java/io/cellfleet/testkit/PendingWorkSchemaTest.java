@@ -149,6 +149,62 @@ class PendingWorkSchemaTest {
     assertThat(second.runCommand(fleet, "")).contains("R[cents=1990, fee=0]");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          long cents | 1990 | long cents, int fee | 1, 2 | @Replaces({}) | R[cents=1990, fee=0]
+          long cents, int fee | 1990, 2 | long cents | 1 | @Replaces("c.handle().@outcome.fee") | R[cents=1990]
+          """)
+  void givesPreviousVersionsResultToNewHandler(
+      String components,
+      String values,
+      String newComponents,
+      String newValues,
+      String annotations,
+      String expected)
+      throws Exception {
+    String template =
+        """
+        record R(%s) {}
+        @Command public R charge(Text t) { return new R(%s); }
+        @Handler public void handle(Text t, Outcome<R> o) {}
+        """;
+    String call =
+        "if (!input.isEmpty()) context.setHandler(context.callCell(\"other\", C::charge, text), C::%s, text)";
+    CompiledVersion first =
+        deployVersion("", template.formatted(components, values), call.formatted("handle"));
+    CompiledVersion second =
+        deployVersion(
+            annotations,
+            template.formatted(newComponents, newValues)
+                + "@Handler public void added(Text t, Outcome<R> o) { log(o); }",
+            call.formatted("added"));
+    second.runCommand(fleet, "call");
+    first.deployTo(fleet);
+    assertThatThrownBy(fleet::deliverMessages).hasMessageContaining("c.added");
+
+    second.deployTo(fleet);
+    fleet.deliverMessages();
+
+    assertThat(second.runCommand(fleet, "")).contains(expected);
+  }
+
+  @Test
+  void refusesNewHandlerThatWouldDropWhatOnlyAnotherClassRetains() throws Exception {
+    String handler = "@Handler public void handle(Text t, Outcome<Taxed> o) {}";
+    deployVersion("", handler + "@Command public Taxed quote(Text t) { return null; }", CALL);
+
+    assertThatThrownBy(() ->
+            deployVersion(
+                "",
+                handler + HANDLER.replace("handle(", "added(") + CALLEE,
+                CALL.replace("::handle", "::added")))
+        .hasMessageContaining("c.added() may get the previous version's result")
+        .hasMessageContaining("its outcome lacks tax");
+  }
+
   @Test
   void recordsThatExistingCommandHasBecomeAlarmTarget() throws Exception {
     String template = "record U(String reason %s) {} @Command public void cancel(U u) {}";

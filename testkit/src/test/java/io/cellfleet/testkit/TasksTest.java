@@ -95,7 +95,7 @@ class TasksTest {
 
     @Handler
     public CommandReply<Receipt> recordMail(Mail mail, Outcome<SignedReceipt> outcome) {
-      if (context.findConfig("broken").isPresent()) {
+      if (context.findConfig("broken").equals(Optional.of("true"))) {
         throw new IllegalStateException("The handler is broken");
       }
       return CommandReply.of(new Receipt(outcome.toString()));
@@ -271,6 +271,12 @@ class TasksTest {
         .hasMessageContaining("The stored result has mailer.recordMail().@outcome.signature");
     fleet.deployVersion(SigningMailer.class);
     assertThatThrownBy(fleet::deliverMessages).hasMessageContaining("The handler is broken");
+
+    fleet.setConfig("broken", "false");
+
+    assertThat(cell.callMethod(SigningMailer::submitMail, MAIL).id())
+        .isEqualTo(
+            new Outcome.Success<>(new SignedReceipt("text", Optional.of("alice"))).toString());
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.cellfleet.executor.codec;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.cellfleet.api.InvalidArgumentException;
 import io.cellfleet.core.proto.ApplicationSchema;
@@ -15,18 +17,29 @@ import tools.jackson.core.JsonToken;
  *
  * <p>A result is stored with all its components, so each difference means that another version
  * wrote it. The handler may drop only a member that is null or that {@code @Replaces} names. It
- * reads a missing component as zero only if another version of that handler lacks it too.
+ * reads a missing component as zero only if another version of that handler lacks it too. A new
+ * handler inherits both from the other handlers of its result.
  */
 public final class OutcomeCheck {
   public static final OutcomeCheck STRICT =
-      new OutcomeCheck(ApplicationSchema.getDefaultInstance(), RecordedSchema.getDefaultInstance());
+      new OutcomeCheck(
+          ApplicationSchema.getDefaultInstance(), RecordedSchema.getDefaultInstance(), () -> {});
 
   private final Set<String> replacedPaths;
   private final Set<String> omissiblePaths;
+  private final Runnable refusalListener;
 
-  /** Indexes the running version's {@code schema}, and the bucket's {@code recorded} one. */
-  public OutcomeCheck(ApplicationSchema schema, RecordedSchema recorded) {
-    replacedPaths = Set.copyOf(schema.getReplacedPathsList());
+  /**
+   * Indexes the running version's {@code schema}, and the bucket's {@code recorded} one.
+   *
+   * @param refusalListener runs before each refusal, which a later {@code recorded} may not cause
+   */
+  public OutcomeCheck(ApplicationSchema schema, RecordedSchema recorded, Runnable refusalListener) {
+    this.refusalListener = refusalListener;
+    replacedPaths =
+        ImmutableSet.copyOf(
+            Iterables.concat(
+                schema.getReplacedPathsList(), recorded.getAbandonedOutcomePathsList()));
     omissiblePaths = Set.copyOf(recorded.getOmissibleOutcomePathsList());
   }
 
@@ -73,7 +86,7 @@ public final class OutcomeCheck {
               || replacedPaths.contains(prefix + name)) {
             parser.skipChildren();
           } else {
-            throw new InvalidArgumentException(
+            throw createRefusal(
                 "The stored result has %s, which this application version lacks"
                     .formatted(prefix + name));
           }
@@ -82,10 +95,15 @@ public final class OutcomeCheck {
       if (!member.isOptional()
           && !storedNames.contains(member.getName())
           && !omissiblePaths.contains(prefix + member.getName())) {
-        throw new InvalidArgumentException(
+        throw createRefusal(
             "The stored result lacks %s, which is not Optional in this application version"
                 .formatted(prefix + member.getName()));
       }
     }
+  }
+
+  private InvalidArgumentException createRefusal(String message) {
+    refusalListener.run();
+    return new InvalidArgumentException(message);
   }
 }

@@ -192,6 +192,10 @@ final class StorageFormatTest {
     // A node adds its own fields, and must derive the members and fingerprint that the release did.
     RecordedSchema.Builder upgraded = decodeSchema(fleet.downloadBucket()).toBuilder();
     assertThat(upgraded.getClassesList()).isNotEmpty();
+    assertThat(upgraded.getMembersList())
+        .filteredOn(entry -> entry.getMember().getTriggerTarget())
+        .extracting(entry -> entry.getMember().getPath())
+        .containsExactly("fixture.receiveEntry()");
     upgraded
         .getMembersBuilderList()
         .forEach(entry -> entry.getMemberBuilder().clearTriggerTarget());

@@ -8,9 +8,12 @@ import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.StoredClass;
 import io.cellfleet.core.spi.AcceptedSchema;
+import io.cellfleet.core.spi.ClassRecorder;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -69,16 +72,23 @@ public final class ClassHistory {
   }
 
   /**
-   * Returns the path of the states that {@link #addOpenedClass} has accepted with {@code opened}.
-   * It has a wildcard if further names are not recorded.
+   * Returns the path of the states that {@link #addOpenedClasses} has accepted with {@code opened}.
+   * It is one of {@link SchemaPaths#listGeneralizations}: a pattern if further names are not
+   * recorded.
    */
   public static String getAcceptedPath(AcceptedSchema accepted, StoredClass opened) {
-    if (!NameHistory.isScannedClass(accepted.declared(), opened)) {
-      return limitStateCount(accepted.recorded(), opened).getPath();
-    }
-    return NameHistory.containsName(accepted.recorded(), opened)
-        ? opened.getPath()
-        : SchemaPaths.replaceStateName(opened.getPath());
+    return isScannedClass(accepted.declared(), opened.getPath(), opened.getName())
+        ? NameHistory.getAcceptedPath(accepted.recorded(), accepted.declared(), opened)
+        : limitStateCount(accepted.recorded(), opened).getPath();
+  }
+
+  /** Returns whether the scan has found the class of the state {@code path}, but not its name. */
+  public static boolean isScannedClass(ApplicationSchema schema, String path, String className) {
+    return schema.getClassesList().stream()
+        .anyMatch(entry ->
+            entry.getName().equals(className)
+                && NameHistory.hasUnknownName(entry)
+                && SchemaPaths.createMatcher(entry.getPath()).test(path));
   }
 
   /**
@@ -102,15 +112,28 @@ public final class ClassHistory {
   }
 
   /**
-   * Adds the class {@code opened}, which the scan has missed, to both schemas. If it has missed
-   * only the name, that is recorded.
+   * Adds the classes {@code opened}, which the scan has missed, to both schemas. If it has missed
+   * only a name, that is recorded. A refused class does not affect the others.
    *
    * @param schema that of the running version, with its {@link #listUnscannedClasses}
-   * @throws IncompatibleSchemaException if the state must not be opened with that class
    */
-  public static AcceptedSchema addOpenedClass(
+  public static ClassRecorder.Result addOpenedClasses(
+      RecordedSchema recorded, ApplicationSchema schema, List<StoredClass> opened) {
+    var accepted = new AcceptedSchema(schema, recorded);
+    Map<StoredClass, String> refusals = new HashMap<>();
+    for (StoredClass entry : opened) {
+      try {
+        accepted = addOpenedClass(accepted.recorded(), accepted.declared(), entry);
+      } catch (IncompatibleSchemaException refusal) {
+        refusals.put(entry, String.valueOf(refusal.getMessage()));
+      }
+    }
+    return new ClassRecorder.Result(accepted, refusals);
+  }
+
+  private static AcceptedSchema addOpenedClass(
       RecordedSchema recorded, ApplicationSchema schema, StoredClass opened) {
-    if (NameHistory.isScannedClass(schema, opened)) {
+    if (isScannedClass(schema, opened.getPath(), opened.getName())) {
       return new AcceptedSchema(schema, NameHistory.addName(recorded, schema, opened));
     }
     StoredClass limited = limitStateCount(recorded, opened);

@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +32,8 @@ final class MethodComparison {
   private final Map<String, MethodSignature> declared;
   private final ApplicationSchema schema;
   private final SchemaComparison members;
+  private final Set<String> omissiblePaths;
+  private final Set<String> abandonedPaths;
 
   MethodComparison(
       RecordedSchema recordedSchema, ApplicationSchema schema, SchemaComparison members) {
@@ -37,6 +41,62 @@ final class MethodComparison {
     declared = Maps.uniqueIndex(schema.getMethodsList(), MethodSignature::getPath);
     this.schema = schema;
     this.members = members;
+    Iterable<String> omissible =
+        Iterables.concat(
+            recordedSchema.getOmissibleOutcomePathsList(),
+            members.listOmissibleOutcomePaths().toList());
+    omissiblePaths =
+        ImmutableSortedSet.copyOf(Iterables.concat(omissible, listInheritedPaths(omissible)));
+    List<String> abandoned = recordedSchema.getAbandonedOutcomePathsList();
+    abandonedPaths =
+        ImmutableSortedSet.copyOf(
+            Iterables.concat(
+                abandoned,
+                listInheritedPaths(Iterables.concat(abandoned, schema.getReplacedPathsList()))));
+  }
+
+  /** Returns the new value of {@code omissible_outcome_paths}. */
+  Set<String> getOmissiblePaths() {
+    return omissiblePaths;
+  }
+
+  /** Returns the new value of {@code abandoned_outcome_paths}. */
+  Set<String> getAbandonedPaths() {
+    return abandonedPaths;
+  }
+
+  /**
+   * Returns those of {@code paths} that are in the outcome of a method's handler, under each new
+   * handler of that method. Any version can produce its result, so it has the others' history.
+   */
+  private List<String> listInheritedPaths(Iterable<String> paths) {
+    List<String> inherited = new ArrayList<>();
+    for (MethodSignature current : declared.values()) {
+      List<String> earlierHandlers = listEarlierHandlers(current);
+      for (String handler : listNewHandlers(current)) {
+        for (String sibling : Iterables.concat(earlierHandlers, current.getHandlerPathsList())) {
+          String prefix = sibling + OUTCOME_SUFFIX + ".";
+          for (String path : paths) {
+            if (path.startsWith(prefix) && !sibling.equals(handler)) {
+              inherited.add(handler + path.substring(sibling.length()));
+            }
+          }
+        }
+      }
+    }
+    return inherited;
+  }
+
+  private List<String> listEarlierHandlers(MethodSignature current) {
+    return listUnreplacedHandlers(
+        recorded.getOrDefault(current.getPath(), MethodSignature.getDefaultInstance()));
+  }
+
+  private List<String> listNewHandlers(MethodSignature current) {
+    List<String> earlierHandlers = listEarlierHandlers(current);
+    return current.getHandlerPathsList().stream()
+        .filter(handler -> !earlierHandlers.contains(handler))
+        .toList();
   }
 
   /** Describes each change that pending work could not survive, and its remedy. */
@@ -83,7 +143,7 @@ final class MethodComparison {
       Optional<String> conflict =
           current.getDefersReply()
               ? Optional.of("it now returns a CommandReply, which a callee cannot")
-              : findUnreadableMember(result, getOutcome(handler));
+              : findUnreadableMember(result, getOutcome(handler), _ -> false, _ -> false);
       conflict.ifPresent(reason ->
           problems.add(
               "%s may await the result of %s, but %s: %s. If no such call or task can be pending, use @Replaces(\"%s\")."
@@ -98,13 +158,20 @@ final class MethodComparison {
       return problems;
     }
     // Nodes of the previous version run the calls and tasks of this one during the deploy.
-    if (listRetainedHandlers(previous).isEmpty()) {
-      findUnreadableMember(indexMembers(previous.getResult()), result)
+    for (String handler : listNewHandlers(current)) {
+      String prefix = handler + OUTCOME_SUFFIX;
+      findUnreadableMember(
+              indexMembers(previous.getResult()),
+              result,
+              path ->
+                  abandonedPaths.contains(prefix + path)
+                      || schema.getReplacedPathsList().contains(prefix + path),
+              path -> omissiblePaths.contains(prefix + path))
           .ifPresent(reason ->
               problems.add(
                   "%s may get the previous version's result of %s, but %s: deploy the changed result one version before its handler, or %s."
                       .formatted(
-                          current.getHandlerPaths(0),
+                          handler,
                           current.getPath(),
                           reason,
                           describeNewNameRemedy(current.getPath()))));
@@ -118,9 +185,17 @@ final class MethodComparison {
     return problems;
   }
 
-  /** Describes a member that {@code outcome} would drop from {@code result}, misread or invent. */
+  /**
+   * Describes a member that {@code outcome} would drop from {@code result}, misread or invent.
+   *
+   * @param isAbandoned whether the member with this relative path may be dropped
+   * @param isOmissible whether it may be read as zero
+   */
   private static Optional<String> findUnreadableMember(
-      Map<String, SchemaMember> result, Map<String, SchemaMember> outcome) {
+      Map<String, SchemaMember> result,
+      Map<String, SchemaMember> outcome,
+      Predicate<String> isAbandoned,
+      Predicate<String> isOmissible) {
     // Pending work of a removed handler waits.
     if (outcome.isEmpty()) {
       return Optional.empty();
@@ -128,9 +203,11 @@ final class MethodComparison {
     for (SchemaMember written : result.values()) {
       SchemaMember read = outcome.get(written.getPath());
       if (read == null) {
-        return Optional.of("its outcome lacks " + formatMember(written));
-      }
-      if (!SchemaTypes.isCompatible(written.getTypesList(), read.getTypesList())) {
+        if (outcome.containsKey(getParentPath(written.getPath()))
+            && !isAbandoned.test(written.getPath())) {
+          return Optional.of("its outcome lacks " + formatMember(written));
+        }
+      } else if (!SchemaTypes.isCompatible(written.getTypesList(), read.getTypesList())) {
         return Optional.of(
             "its outcome reads %s as %s instead of %s"
                 .formatted(formatMember(read), read.getTypesList(), written.getTypesList()));
@@ -141,6 +218,7 @@ final class MethodComparison {
             read.getKind() == SchemaMember.Kind.RECORD_COMPONENT
                 && !SchemaTypes.hasOptional(read.getTypesList())
                 && !result.containsKey(read.getPath())
+                && !isOmissible.test(read.getPath())
                 && result.containsKey(getParentPath(read.getPath())))
         .findFirst()
         .map(read -> "that result lacks " + formatMember(read));

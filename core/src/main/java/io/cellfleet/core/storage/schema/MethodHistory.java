@@ -44,7 +44,7 @@ final class MethodHistory {
       }
     }
     RecordedSchema updated =
-        addOmissiblePaths(recorded, members.listOmissibleOutcomePaths().toList());
+        addOutcomePaths(recorded, comparison.getOmissiblePaths(), comparison.getAbandonedPaths());
     List<MethodSignature> methods = comparison.mergeMethods(newVersion).toList();
     if (!newMethods && Set.copyOf(recorded.getMethodsList()).containsAll(methods)) {
       return updated;
@@ -72,17 +72,23 @@ final class MethodHistory {
             imported,
             ApplicationSchema.newBuilder().addAllMethods(recorded.getMethodsList()).build(),
             new SchemaComparison(imported, ApplicationSchema.getDefaultInstance()));
-    return addOmissiblePaths(
+    return addOutcomePaths(
         setMethods(recorded, comparison.mergeMethods(/* dropsHandlers= */ false).toList()),
-        imported.getOmissibleOutcomePathsList());
+        imported.getOmissibleOutcomePathsList(),
+        imported.getAbandonedOutcomePathsList());
   }
 
-  private static RecordedSchema addOmissiblePaths(RecordedSchema recorded, List<String> paths) {
+  private static RecordedSchema addOutcomePaths(
+      RecordedSchema recorded, Iterable<String> omissiblePaths, Iterable<String> abandonedPaths) {
     return recorded.toBuilder()
         .clearOmissibleOutcomePaths()
         .addAllOmissibleOutcomePaths(
             ImmutableSortedSet.copyOf(
-                Iterables.concat(recorded.getOmissibleOutcomePathsList(), paths)))
+                Iterables.concat(recorded.getOmissibleOutcomePathsList(), omissiblePaths)))
+        .clearAbandonedOutcomePaths()
+        .addAllAbandonedOutcomePaths(
+            ImmutableSortedSet.copyOf(
+                Iterables.concat(recorded.getAbandonedOutcomePathsList(), abandonedPaths)))
         .build();
   }
 

@@ -3,12 +3,15 @@ package io.cellfleet.core.storage.schema;
 import static io.cellfleet.core.storage.schema.SchemaPaths.createMatcher;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.cellfleet.core.proto.ApplicationSchema;
 import io.cellfleet.core.proto.OpenedName;
 import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.StartedVersion;
 import io.cellfleet.core.proto.StoredClass;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -18,32 +21,52 @@ import java.util.stream.Stream;
 /**
  * Protects the states whose class the scan finds, but whose name it cannot tell, as pure functions.
  *
- * <p>Invariant: such a name is recorded before it is opened, up to {@link #MAX_NAME_COUNT} for each
- * class. A later version that still computes names starts only if it declares the recorded ones,
- * and opens no undeclared name that could stand for a declared one.
+ * <p>Invariant: such a name is recorded before it is opened, or else an overflow entry with its
+ * pattern is. A later version that still computes names starts only if it declares the recorded
+ * ones, and has no new name that could stand for a declared or an unrecorded one.
  */
 final class NameHistory {
-  private static final int MAX_NAME_COUNT = 64;
+  /** For the names of one class and version that differ only in their digits. */
+  private static final int MAX_FAMILY_NAME_COUNT = 16;
+
+  private static final int MAX_CLASS_NAME_COUNT = 128;
   private static final int MAX_TOTAL_NAME_COUNT = 4_096;
   private static final int MAX_VERSION_COUNT = 1_000;
+
+  /** Follows the path of an overflow entry in {@code @Replaces}. */
+  private static final String UNRECORDED_SUFFIX = "<unrecorded>";
 
   private NameHistory() {}
 
   /**
    * Returns {@code recorded} with the version {@code schema}.
    *
+   * @param earlierClasses the classes that were recorded before this start
    * @throws IncompatibleSchemaException if that version must not run
    */
   static RecordedSchema addVersion(
-      RecordedSchema recorded, ApplicationSchema schema, boolean ranOnEarlierRelease) {
-    if (hasStarted(recorded, schema)) {
-      return recorded;
+      RecordedSchema recorded,
+      ApplicationSchema schema,
+      boolean ranOnEarlierRelease,
+      List<StoredClass> earlierClasses) {
+    Optional<StartedVersion> started = findVersion(recorded, schema);
+    if (started.isPresent()) {
+      if (started.get().getRevoked() && !schema.getUnchecked()) {
+        checkProblems(
+            listUndeclaredNames(
+                schema, recorded.getOpenedNamesList().stream().filter(OpenedName::getImported)));
+      }
+      int index = recorded.getStartedVersionsList().indexOf(started.get());
+      return recorded.toBuilder()
+          .setStartedVersions(index, started.get().toBuilder().clearRevoked())
+          .build();
     }
     boolean unchecked =
         recorded.getStartedVersionsCount() == 0 || ranOnEarlierRelease || schema.getUnchecked();
     if (!unchecked) {
       checkProblems(listUndeclaredNames(recorded, schema));
       checkProblems(listUndeclaredUnscannedNames(recorded, schema));
+      checkProblems(listOverflowProblems(recorded, schema, earlierClasses));
     }
     StartedVersion version =
         StartedVersion.newBuilder()
@@ -63,17 +86,48 @@ final class NameHistory {
     return findVersion(recorded, schema).isPresent();
   }
 
-  /** Returns whether the scan has found the class of {@code opened}, and missed only its name. */
-  static boolean isScannedClass(ApplicationSchema schema, StoredClass opened) {
-    return schema.getClassesList().stream()
-        .anyMatch(entry ->
-            hasUnknownName(entry)
-                && entry.getName().equals(opened.getName())
-                && createMatcher(entry.getPath()).test(opened.getPath()));
+  /**
+   * Returns {@code recorded} with the names of another fleet's {@code backup}. A label that has
+   * started on both fleets counts as one version. All versions have to declare the other names.
+   *
+   * @throws IncompatibleSchemaException if the running version {@code schema} may not find them
+   */
+  static RecordedSchema addBackup(
+      RecordedSchema recorded, RecordedSchema backup, ApplicationSchema schema) {
+    Set<String> labels =
+        Set.copyOf(
+            Lists.transform(recorded.getStartedVersionsList(), StartedVersion::getAppVersion));
+    List<OpenedName> added =
+        listMissingNames(recorded, backup).stream()
+            .map(name ->
+                name.toBuilder()
+                    .setImported(name.getImported() || !labels.contains(name.getAppVersion()))
+                    .build())
+            .toList();
+    checkProblems(
+        listUndeclaredNames(
+            schema, added.stream().filter(createEarlierNameMatcher(recorded, schema))));
+    RecordedSchema.Builder updated = recorded.toBuilder().addAllOpenedNames(added);
+    if (added.stream().anyMatch(OpenedName::getImported)) {
+      updated
+          .getStartedVersionsBuilderList()
+          .forEach(version ->
+              version.setRevoked(!version.getAppVersion().equals(schema.getAppVersion())));
+    }
+    return updated.build();
+  }
+
+  /** Returns the names that were opened on the fleet of {@code backup}, but not on this one. */
+  static List<OpenedName> listMissingNames(RecordedSchema recorded, RecordedSchema backup) {
+    Set<String> paths =
+        Set.copyOf(Lists.transform(recorded.getOpenedNamesList(), OpenedName::getPath));
+    return backup.getOpenedNamesList().stream()
+        .filter(name -> !paths.contains(name.getPath()))
+        .toList();
   }
 
   /**
-   * Returns {@code recorded} with the name of {@code opened}, unless its class has too many.
+   * Returns {@code recorded} with the name of {@code opened}, or an overflow entry for it.
    *
    * @throws IncompatibleSchemaException if the state must not be opened
    */
@@ -88,17 +142,47 @@ final class NameHistory {
           new AddedStateCheck(recorded.getClassesList(), schema).listAnnotationProblems(opened));
     }
     OpenedName name = createName(opened, schema.getAppVersion());
-    Predicate<String> isSibling = createMatcher(SchemaPaths.replaceStateName(opened.getPath()));
-    long siblingCount =
+    String classPattern = SchemaPaths.replaceStateName(opened.getPath());
+    String familyPattern = SchemaPaths.replaceDigits(opened.getPath());
+    Predicate<String> isSibling = createMatcher(classPattern);
+    List<String> siblings =
         recorded.getOpenedNamesList().stream()
             .filter(other ->
                 other.getAppVersion().equals(name.getAppVersion())
-                    && other.getClassName().equals(name.getClassName())
-                    && isSibling.test(other.getPath()))
-            .count();
-    return siblingCount < MAX_NAME_COUNT && recorded.getOpenedNamesCount() < MAX_TOTAL_NAME_COUNT
-        ? recorded.toBuilder().addOpenedNames(name).build()
-        : recorded;
+                    && other.getClassName().equals(name.getClassName()))
+            .map(OpenedName::getPath)
+            .filter(isSibling)
+            .toList();
+    if (siblings.contains(familyPattern) || siblings.contains(classPattern)) {
+      return recorded;
+    }
+    OpenedName.Builder added = name.toBuilder();
+    if (siblings.size() >= MAX_CLASS_NAME_COUNT
+        || recorded.getOpenedNamesCount() >= MAX_TOTAL_NAME_COUNT) {
+      added.setOverflow(true).setPath(classPattern);
+    } else if (siblings.stream()
+            .map(SchemaPaths::replaceDigits)
+            .filter(familyPattern::equals)
+            .count()
+        >= MAX_FAMILY_NAME_COUNT) {
+      added.setOverflow(true).setPath(familyPattern);
+    }
+    return recorded.toBuilder().addOpenedNames(added).build();
+  }
+
+  /** Returns the path of the entry that {@link #addName} has added or found for {@code opened}. */
+  static String getAcceptedPath(
+      RecordedSchema recorded, ApplicationSchema schema, StoredClass opened) {
+    if (containsName(recorded, opened)) {
+      return opened.getPath();
+    }
+    OpenedName.Builder family =
+        createName(opened, schema.getAppVersion()).toBuilder()
+            .setOverflow(true)
+            .setPath(SchemaPaths.replaceDigits(opened.getPath()));
+    return recorded.getOpenedNamesList().contains(family.build())
+        ? family.getPath()
+        : SchemaPaths.replaceStateName(opened.getPath());
   }
 
   /** Returns whether the running version has to declare a name that could replace another. */
@@ -107,7 +191,7 @@ final class NameHistory {
         && !findVersion(recorded, schema).map(StartedVersion::getUnchecked).orElse(false);
   }
 
-  static boolean containsName(RecordedSchema recorded, StoredClass opened) {
+  private static boolean containsName(RecordedSchema recorded, StoredClass opened) {
     return recorded.getOpenedNamesList().stream()
         .anyMatch(name -> name.getPath().equals(opened.getPath()));
   }
@@ -132,23 +216,70 @@ final class NameHistory {
     return version -> !version.equals(schema.getAppVersion()) && !laterVersions.contains(version);
   }
 
+  /** A rollback need not declare what the later versions of this fleet have opened. */
+  private static Predicate<OpenedName> createEarlierNameMatcher(
+      RecordedSchema recorded, ApplicationSchema schema) {
+    Predicate<String> isEarlier = createEarlierVersionMatcher(recorded, schema);
+    return name -> name.getImported() || isEarlier.test(name.getAppVersion());
+  }
+
   /** Describes the names that earlier versions have opened, and that this one may have changed. */
   private static List<String> listUndeclaredNames(
       RecordedSchema recorded, ApplicationSchema schema) {
-    // A rollback need not declare what the later versions have opened.
-    Predicate<String> isEarlier = createEarlierVersionMatcher(recorded, schema);
+    return listUndeclaredNames(
+        schema,
+        recorded.getOpenedNamesList().stream().filter(createEarlierNameMatcher(recorded, schema)));
+  }
+
+  /** Describes one of each family, so that the first of the problems show every format. */
+  private static List<String> listUndeclaredNames(
+      ApplicationSchema schema, Stream<OpenedName> names) {
+    Map<String, String> problemsByFamily = new LinkedHashMap<>();
+    selectUndeclaredNames(schema, names.filter(name -> !name.getOverflow()))
+        .forEach(name ->
+            problemsByFamily.computeIfAbsent(
+                SchemaPaths.replaceDigits(name.getPath()), _ -> describeUndeclaredName(name)));
+    return List.copyOf(problemsByFamily.values());
+  }
+
+  private static Stream<OpenedName> selectUndeclaredNames(
+      ApplicationSchema schema, Stream<OpenedName> names) {
     Predicate<String> mayCompute =
         createAnyMatcher(
             schema.getClassesList().stream()
                 .filter(NameHistory::hasUnknownName)
                 .map(StoredClass::getPath));
     Predicate<String> isDeclared = createDeclarationMatcher(schema);
-    return recorded.getOpenedNamesList().stream()
-        .filter(name ->
-            isEarlier.test(name.getAppVersion())
-                && mayCompute.test(name.getPath())
-                && !isDeclared.test(name.getPath()))
-        .map(NameHistory::describeUndeclaredName)
+    return names.filter(
+        name -> mayCompute.test(name.getPath()) && !isDeclared.test(name.getPath()));
+  }
+
+  /**
+   * Describes the new declarations that match no recorded name, if the version does not declare the
+   * pattern of an overflow entry. Each of them may rename the states of that entry.
+   */
+  private static List<String> listOverflowProblems(
+      RecordedSchema recorded, ApplicationSchema schema, List<StoredClass> earlierClasses) {
+    List<OpenedName> names = recorded.getOpenedNamesList();
+    Set<String> earlierPaths = Set.copyOf(Lists.transform(earlierClasses, StoredClass::getPath));
+    List<String> newPaths =
+        schema.getClassesList().stream()
+            .filter(entry -> entry.getAnnotated() && !earlierPaths.contains(entry.getPath()))
+            .map(StoredClass::getPath)
+            .filter(path -> names.stream().map(OpenedName::getPath).noneMatch(createMatcher(path)))
+            .toList();
+    return selectUndeclaredNames(schema, names.stream().filter(OpenedName::getOverflow))
+        .filter(name -> !schema.getReplacedPathsList().contains(name.getPath() + UNRECORDED_SUFFIX))
+        .flatMap(name ->
+            newPaths.stream()
+                .filter(createMatcher(SchemaPaths.replaceStateName(name.getPath())))
+                .map(path ->
+                    "%s is new, and may be another name for one of the states %s, of which version %s has opened too many to record: to keep the data, use the previous name. If no state was renamed, annotate a cell class with @Replaces(\"%s\"), which abandons no data."
+                        .formatted(
+                            path,
+                            name.getPath(),
+                            name.getAppVersion(),
+                            name.getPath() + UNRECORDED_SUFFIX)))
         .toList();
   }
 

@@ -57,7 +57,8 @@ public final class SchemaHistory {
         MethodHistory.addVersion(recorded, schema, ranOnEarlierRelease, comparison);
     updated =
         ClassHistory.addVersion(updated, schema, /* hasRun= */ !newVersion, comparison::isStored);
-    updated = NameHistory.addVersion(updated, schema, ranOnEarlierRelease);
+    updated =
+        NameHistory.addVersion(updated, schema, ranOnEarlierRelease, recorded.getClassesList());
     return addMembers(
         addNonOptionalPaths(updated, comparison.listNonOptionalPaths().toList()),
         schema,

@@ -21,9 +21,9 @@ import java.util.function.Predicate;
 
 /**
  * Prepares a fleet for the cells of a backup. It checks the node's schema against the backup's, as
- * if the node started on the backup, and records the backup's members and classes in the fleet's
- * bucket, so that later versions are checked against them too. So are the fleet's earlier versions,
- * unless they have run on the backup's fleet.
+ * if the node started on the backup, and records the backup's members, classes and state names in
+ * the fleet's bucket, so that later versions are checked against them too. So are the fleet's
+ * earlier versions, unless they have run on the backup's fleet.
  */
 public record SchemaImport(SchemaStore store, BooleanSupplier hasMixedAppVersions) {
   /** Omits the members and classes of the cell types that {@code typeFilter} does not accept. */
@@ -96,9 +96,10 @@ public record SchemaImport(SchemaStore store, BooleanSupplier hasMixedAppVersion
           entry,
           (own, imported) -> addTypes(own, imported, declaredPaths));
     }
+    RecordedSchema named = NameHistory.addBackup(recorded, backup, declared);
     return SchemaHistory.addNonOptionalPaths(
             MethodHistory.addBackup(
-                addClasses(retainFingerprints(recorded, checked), checked), checked),
+                addClasses(retainFingerprints(named, checked), checked), checked),
             checked.getNonOptionalPathsList())
         .toBuilder()
         .clearMembers()
@@ -160,7 +161,8 @@ public record SchemaImport(SchemaStore store, BooleanSupplier hasMixedAppVersion
             .containsAll(ImmutableSet.copyOf(listFingerprints(backup)))
         && Set.copyOf(recorded.getClassesList())
             .containsAll(
-                backup.getClassesList().stream().filter(ClassHistory::isUnscanned).toList());
+                backup.getClassesList().stream().filter(ClassHistory::isUnscanned).toList())
+        && NameHistory.listMissingNames(recorded, backup).isEmpty();
   }
 
   private static RecordedSchema addClasses(RecordedSchema recorded, RecordedSchema imported) {

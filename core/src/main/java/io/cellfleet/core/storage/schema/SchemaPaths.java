@@ -16,6 +16,11 @@ public final class SchemaPaths {
   /** Follows the path of a handler in the path of its outcome. */
   public static final String OUTCOME_SUFFIX = ".@outcome";
 
+  /** Stands for digits in the pattern of a family of names. No state name contains it. */
+  static final String DIGITS_WILDCARD = "#";
+
+  private static final Pattern DIGITS = Pattern.compile("[0-9]+");
+
   private SchemaPaths() {}
 
   /** Returns the first part of {@code path}. */
@@ -45,6 +50,20 @@ public final class SchemaPaths {
   /** Turns {@code cart.lines[String]} into {@code cart.*[String]}. */
   public static String replaceStateName(String statePath) {
     return statePath.replaceFirst("\\.[^\\[]*", "." + WILDCARD);
+  }
+
+  /** Turns {@code cart.day-17[Long]} into {@code cart.day-#[Long]}. */
+  static String replaceDigits(String statePath) {
+    String name = getStateName(statePath);
+    int index = statePath.indexOf('.') + 1;
+    return statePath.substring(0, index)
+        + DIGITS.matcher(name).replaceAll(DIGITS_WILDCARD)
+        + statePath.substring(index + name.length());
+  }
+
+  /** Returns {@code statePath}, the pattern of its family of names, and that of all names. */
+  public static List<String> listGeneralizations(String statePath) {
+    return List.of(statePath, replaceDigits(statePath), replaceStateName(statePath));
   }
 
   /** Returns {@code lines} for {@code cart.lines[String]}. */

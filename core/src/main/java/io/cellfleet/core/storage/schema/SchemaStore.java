@@ -8,6 +8,7 @@ import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.StoredClass;
 import io.cellfleet.core.spi.AcceptedSchema;
 import io.cellfleet.core.spi.CellExecutor;
+import io.cellfleet.core.spi.ClassRecorder;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CasResult;
 import io.cellfleet.core.storage.bucket.Priority;
@@ -15,6 +16,7 @@ import io.cellfleet.core.storage.bucket.Versioned;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -32,12 +34,13 @@ public record SchemaStore(
     TaskScope scope, Bucket bucket, ApplicationSchema schema, CellExecutor executor) {
   public static final String KEY = "schema";
 
-  /** How long a call waits for the recording of a class. */
+  /** How long a call waits for the recording of its classes. */
   private static final Duration RECORDING_TIMEOUT = Duration.ofSeconds(4);
 
   /** Gets the recorded schema and the node's, and returns both after the change. */
   private interface Update
-      extends BiFunction<RecordedSchema, ApplicationSchema, CompletableFuture<AcceptedSchema>> {}
+      extends BiFunction<
+          RecordedSchema, ApplicationSchema, CompletableFuture<ClassRecorder.Result>> {}
 
   /**
    * Fails with {@link IncompatibleSchemaException} if the node must not join, and otherwise has the
@@ -51,16 +54,17 @@ public record SchemaStore(
         (recorded, declared) ->
             addVersion(recorded, declared)
                 .thenCompose(updated -> versionCheck.checkUpdate(recorded, updated, declared))
-                .thenApply(updated -> new AcceptedSchema(declared, updated));
+                .thenApply(updated ->
+                    new ClassRecorder.Result(new AcceptedSchema(declared, updated), Map.of()));
     return precondition
         .thenCompose(_ -> read)
         .thenCompose(found ->
             found.isPresent()
                 ? updateObject(found.get().value(), found.get().etag(), addVersion)
                 : updateObject(RecordedSchema.getDefaultInstance(), null, addVersion))
-        .thenAccept(accepted -> {
+        .thenAccept(result -> {
           if (schema.getMembersCount() > 0) {
-            executor.enforceSchema(accepted, this::recordClass);
+            executor.enforceSchema(result.schema(), this::recordClasses);
           }
         });
   }
@@ -114,14 +118,14 @@ public record SchemaStore(
         .thenApply(_ -> found);
   }
 
-  private CompletableFuture<AcceptedSchema> recordClass(StoredClass opened) {
-    Update addClass =
+  private CompletableFuture<ClassRecorder.Result> recordClasses(List<StoredClass> opened) {
+    Update addClasses =
         (recorded, declared) ->
-            completedFuture(ClassHistory.addOpenedClass(recorded, declared, opened));
-    CompletableFuture<Optional<AcceptedSchema>> recording =
+            completedFuture(ClassHistory.addOpenedClasses(recorded, declared, opened));
+    CompletableFuture<Optional<ClassRecorder.Result>> recording =
         bucket
             .read(KEY, RecordedSchema.parser(), Priority.OWNERSHIP)
-            .thenCompose(current -> updateObject(current.value(), current.etag(), addClass))
+            .thenCompose(current -> updateObject(current.value(), current.etag(), addClasses))
             .thenApply(Optional::of);
     return scope
         .limitWait(recording, RECORDING_TIMEOUT, Optional.empty())
@@ -132,14 +136,14 @@ public record SchemaStore(
                         .formatted(RECORDING_TIMEOUT.toSeconds()))));
   }
 
-  private CompletableFuture<AcceptedSchema> updateObject(
+  private CompletableFuture<ClassRecorder.Result> updateObject(
       RecordedSchema recorded, @Nullable String etag, Update update) {
     return describeSchema(recorded)
         .thenCompose(declared -> update.apply(recorded, declared))
         .thenCompose(accepted ->
-            accepted.recorded().equals(recorded)
+            accepted.schema().recorded().equals(recorded)
                 ? completedFuture(accepted)
-                : writeObject(accepted.recorded(), etag)
+                : writeObject(accepted.schema().recorded(), etag)
                     .thenCompose(result ->
                         result instanceof CasResult.Applied<RecordedSchema>
                             ? completedFuture(accepted)

@@ -117,6 +117,58 @@ class SchemaImportTest {
         .isCompleted();
   }
 
+  @Test
+  void refusesBackupWithStateNameThatRunningVersionMayHaveChanged() {
+    ApplicationSchema running = createComputingVersion("v2");
+    writeSchema(recordVersions(running));
+
+    assertThat(importBackup(createBackupWithName(), running, false).exceptionNow())
+        .hasMessageContaining("has opened account.day-1");
+  }
+
+  @Test
+  void checksLaterVersionsAgainstStateNamesOfBackup() {
+    ApplicationSchema running = createComputingVersion("v1");
+    writeSchema(recordVersions(running));
+
+    assertThat(importBackup(createBackupWithName(), running, false)).isCompleted();
+
+    assertThat(SchemaHistory.addVersion(readSchema(), running)).isEqualTo(readSchema());
+    assertThatThrownBy(() -> SchemaHistory.addVersion(readSchema(), createComputingVersion("v2")))
+        .hasMessageContaining("has opened account.day-1");
+  }
+
+  @Test
+  void checksEarlierVersionsAndEqualLabelsAgainstStateNamesOfBackup() {
+    ApplicationSchema running =
+        createComputingVersion("b").toBuilder().addReplacedPaths("account.day-*").build();
+    writeSchema(recordVersions(createComputingVersion("a"), running));
+
+    assertThat(importBackup(createBackupWithName(), running, false)).isCompleted();
+
+    for (String label : List.of("a", "v1")) {
+      assertThatThrownBy(
+              () -> SchemaHistory.addVersion(readSchema(), createComputingVersion(label)))
+          .hasMessageContaining("has opened account.day-1");
+    }
+  }
+
+  /** Returns the schema of a fleet whose version v1 has opened {@code account.day-1}. */
+  private static RecordedSchema createBackupWithName() {
+    ApplicationSchema version = createComputingVersion("v1");
+    StoredClass opened = version.getClasses(0).toBuilder().setPath("account.day-1").build();
+    return ClassHistory.addOpenedClasses(recordVersions(version), version, List.of(opened))
+        .schema()
+        .recorded();
+  }
+
+  private static ApplicationSchema createComputingVersion(String label) {
+    return createVersion("*", "record")
+        .setAppVersion(label)
+        .addClasses(createClass("Total").setPath("account.*"))
+        .build();
+  }
+
   private static ApplicationSchema addState(ApplicationSchema version, String name, String type) {
     return version.toBuilder().addMembers(createMember(name, type)).build();
   }

@@ -196,25 +196,26 @@ class SchemaStoreTest {
       ClassRecorder second = startRecorder();
       environment.store.failureRate = 0.2;
 
-      List<CompletableFuture<AcceptedSchema>> opens =
+      List<CompletableFuture<ClassRecorder.Result>> opens =
           runLoop(
               List.of(
-                  first.recordClass(createUnscannedClass("cents")),
-                  second.recordClass(createUnscannedClass("amount"))));
+                  first.recordClasses(List.of(createUnscannedClass("cents"))),
+                  second.recordClasses(List.of(createUnscannedClass("amount")))));
 
-      assertThat(opens).allMatch(CompletableFuture::isDone);
       assertThat(opens)
           .as("seed=%d", seed)
-          .filteredOn(CompletableFuture::isCompletedExceptionally)
-          .singleElement()
-          .extracting(CompletableFuture::exceptionNow)
-          .isInstanceOf(IncompatibleSchemaException.class);
+          .map(open -> open.resultNow().refusals().size())
+          .containsExactlyInAnyOrder(0, 1);
     }
   }
 
   @Test
   void refusesToStartWithConflictingLayoutOfClassThatWasRecordedAtItsFirstOpen() {
-    assertThat(runLoop(startRecorder().recordClass(createUnscannedClass("cents")))).isCompleted();
+    assertThat(
+            runLoop(startRecorder().recordClasses(List.of(createUnscannedClass("cents"))))
+                .resultNow()
+                .refusals())
+        .isEmpty();
 
     assertThat(startVersion(createUnscannedClass("cents"))).isCompleted();
     assertThat(startVersion(createUnscannedClass("amount")).exceptionNow())
@@ -226,7 +227,8 @@ class SchemaStoreTest {
     ClassRecorder recorder = startRecorder();
     environment.store.failureRate = 1;
 
-    assertThat(runLoop(recorder.recordClass(createUnscannedClass("cents"))).exceptionNow())
+    assertThat(
+            runLoop(recorder.recordClasses(List.of(createUnscannedClass("cents")))).exceptionNow())
         .hasMessageContaining("The store has not answered");
   }
 
@@ -236,7 +238,8 @@ class SchemaStoreTest {
     RecordedSchema finalized = readSchema().toBuilder().setFormatVersion(2).build();
     environment.store.objects.put(SchemaStore.KEY, Frames.encode(SchemaStore.KEY, finalized));
 
-    assertThat(runLoop(recorder.recordClass(createUnscannedClass("cents")))).isCompleted();
+    assertThat(runLoop(recorder.recordClasses(List.of(createUnscannedClass("cents")))))
+        .isCompleted();
 
     assertThat(readSchema())
         .isEqualTo(finalized.toBuilder().addClasses(createUnscannedClass("cents")).build());
