@@ -24,5 +24,6 @@ The handler's outcome was already checked from version to version; each recorded
 
 Two tasks and two handlers that share one class give four pairs, of which the code may use two. `@Replaces("cart.recordPayment().@outcome<cart.chargeCard()>")` drops a pair. If that is wrong, or the pair was never
 recorded, `OutcomeCheck` leaves the handler pending: it reads a missing component as zero only if `omissible_outcome_paths` shows that some version of that handler lacked it.
+A new handler [inherits that history](bugs/schema/new-handler-refuses-previous-result.md) from the other handlers of its result.
 
 The signatures are in new top-level fields with their own fingerprints, which 0.4.0 preserves.

@@ -6,7 +6,7 @@
 
 **Cause.** The scan reports such a name as `*`, which then counted as a declaration of every name. An annotation was compared only with reflectively opened states.
 
-**Fix.** The scanner is unchanged. A pattern without a letter or digit now declares no name, so each name is recorded at its first open (`NameHistory`), up to 64 for a class. A later version that still computes
+**Fix.** The scanner is unchanged. A pattern without a letter or digit now declares no name, so each name is recorded at its first open (`NameHistory`), within [a budget](second-name-family.md). A later version that still computes
 names starts only if `@State` or `@Replaces` covers the recorded ones. A name that could stand for an annotated state is refused: at start-up if the scan finds it, and otherwise at its open.
 
 | Rejected on paper | Why |
@@ -17,6 +17,6 @@ names starts only if `@State` or `@Replaces` covers the recorded ones. A name th
 
 **Test.** `ComputedStateNameTest`, and `UnscannedStateTest.requiresDeclarationOfComputedNamesBeyondTheLimit`.
 
-**Cost.** Such an application needs `@State` in its second deploy on this release. Until then, each node reads `schema` once for each of up to 65 names of a class.
+**Cost.** Such an application needs `@State` in its second deploy on this release. Until then, the first open of a name [waits for the store](name-recording-stall.md).
 
-**What remains.** A name that no call has opened on this release is unknown. With an outdated annotation, a formatted rename is found at its first open, not at the start.
+**What remains.** A name that no call has opened on this release is unknown (KI-80). With an outdated annotation, a formatted rename is found at its first open, not at the start.
