@@ -35,6 +35,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands are repeated after their idempotency records have expired. */
 class KeyRetentionTest {
@@ -299,6 +300,23 @@ class KeyRetentionTest {
         .isEqualTo(ErrorKind.OVERLOADED);
     setRetention(Duration.ofMinutes(1));
     assertThat(node.sendRequest(buildCommand(-3)).hasReply()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-59: The filters of all retained keys must fit in memory",
+      withExceptions = AssertionError.class)
+  void acceptsNewKeyAlthoughFiltersExceedMemoryBudget() {
+    try {
+      writeFiles(0, 1);
+      node.stop();
+      node = restartWithEntryCount(8_000_000);
+    } catch (AssertionError setUpFailure) {
+      throw new IllegalStateException(setUpFailure);
+    }
+    fleet.runSeconds(REPLY_EXPIRY_SECONDS);
+
+    assertThat(node.sendRequest(buildCommand(-1))).matches(CellResponse::hasReply);
   }
 
   @Test
