@@ -41,7 +41,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The example's load balancer configurations, in front of servers that only answer 200. */
 final class LoadBalancerConfigTest {
+  private static final String DOT_SEGMENT_PATH = "/v1/cells/cart/x%2F..%2Fbob/getItem";
+
   private final List<HttpServer> backends = new ArrayList<>();
+  private volatile String lastPath = "";
   private Process loadBalancer;
 
   @AfterEach
@@ -91,6 +94,27 @@ final class LoadBalancerConfigTest {
       assertThat(fetchResponse(address, "GET /v1/cells/cart/" + id + "/getItem", "").status())
           .isEqualTo(200);
     }
+  }
+
+  @Test
+  void keepsDotSegmentsOfCellIdThroughNginx(@TempDir Path directory) throws Exception {
+    assertThat(fetchResponse(startNginx(directory), "GET " + DOT_SEGMENT_PATH, "").status())
+        .isEqualTo(200);
+
+    assertThat(lastPath).isEqualTo(DOT_SEGMENT_PATH);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-42: nginx resolves the decoded path",
+      withExceptions = AssertionError.class)
+  void keepsDotSegmentsOfCellIdIfProxyPassHasPath(@TempDir Path directory) throws Exception {
+    // The function of this name takes the place of the cat that writes the configuration.
+    String function = "cat() { sed 's|http://cellfleet;|http://cellfleet/;|'; } && run_nginx";
+
+    fetchResponse(startLoadBalancer("nginx", function, directory), "GET " + DOT_SEGMENT_PATH, "");
+
+    assertThat(lastPath).isEqualTo(DOT_SEGMENT_PATH);
   }
 
   @Test
@@ -264,11 +288,12 @@ final class LoadBalancerConfigTest {
     return address;
   }
 
-  private static HttpServer startBackend(InetSocketAddress address) throws IOException {
+  private HttpServer startBackend(InetSocketAddress address) throws IOException {
     HttpServer backend = HttpServer.create(address, 0);
     backend.createContext(
         "/",
         exchange -> {
+          lastPath = exchange.getRequestURI().getRawPath();
           exchange.getRequestBody().readAllBytes();
           exchange.getResponseHeaders().add("Connection", "close");
           exchange.sendResponseHeaders(200, -1);

@@ -17,18 +17,17 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The content of a certificate chain file and of its key file. No message quotes the key. */
 record PemFiles(Path certificateFile, String certificateText, Path keyFile, String keyText) {
-  private static final Logger LOG = LoggerFactory.getLogger(PemFiles.class);
+
   private static final Map<String, String> SIGNATURES_BY_KEY_ALGORITHM =
       Map.of("RSA", "SHA256withRSA", "EC", "SHA256withECDSA");
 
@@ -44,18 +43,22 @@ record PemFiles(Path certificateFile, String certificateText, Path keyFile, Stri
     List<X509Certificate> chain = parseChain();
     PrivateKey key = parseKey();
     verifyKeyMatches(key, chain.getFirst());
-    try {
-      chain.getFirst().checkValidity();
-    } catch (CertificateException e) {
-      // No error: this host's clock may be wrong, and the node can still serve its peers.
-      LOG.warn(
-          "--tls-certificate {} is outside its validity period: {}",
-          certificateFile,
-          e.getMessage());
-    }
+
     return SslContextBuilder.forServer(key, chain)
         .protocols(SslProtocols.TLS_v1_3, SslProtocols.TLS_v1_2)
         .build();
+  }
+
+  /** Describes the first certificate if the wall clock is outside its validity period. */
+  Optional<String> findValidityError() throws IOException {
+    try {
+      parseChain().getFirst().checkValidity();
+      return Optional.empty();
+    } catch (CertificateException e) {
+      return Optional.of(
+          "--tls-certificate %s is outside its validity period: %s"
+              .formatted(certificateFile, e.getMessage()));
+    }
   }
 
   @Override

@@ -47,12 +47,17 @@ public record TokenClaims(Principal principal, List<Grant> grants, Instant expir
 
   /**
    * Throws {@link IllegalArgumentException} for the values that Nimbus misreads: it takes a null
-   * claim for present, and converts a time to milliseconds without a check for overflow.
+   * claim for present, rounds a numeric subject, and converts a time to milliseconds without a
+   * check for overflow.
    */
   static void checkRawClaims(Map<String, Object> claims) {
     for (String name : List.of("sub", "exp", "grants")) {
       checkArgument(claims.get(name) != null, "Expected a value in the claim '%s'", name);
     }
+    checkArgument(
+        claims.get("sub") instanceof String,
+        "Expected a string in the claim 'sub', got %s",
+        claims.get("sub"));
     for (String name : List.of("exp", "nbf")) {
       checkArgument(
           !(claims.get(name) instanceof Number seconds)

@@ -8,6 +8,7 @@ import com.nimbusds.jose.crypto.RSASSAVerifier;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.KeyOperation;
 import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.util.JSONObjectUtils;
@@ -114,6 +115,9 @@ final class VerificationKeys {
         };
     return candidate.filter(verifier ->
         (key.getKeyUse() == null || key.getKeyUse().equals(KeyUse.SIGNATURE))
+            && (key.getKeyOperations() == null
+                || !Collections.disjoint(
+                    key.getKeyOperations(), List.of(KeyOperation.SIGN, KeyOperation.VERIFY)))
             && (key.getAlgorithm() == null || key.getAlgorithm().equals(verifier.algorithm())));
   }
 }

@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,6 +36,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
@@ -181,6 +184,25 @@ final class HttpsTest extends HttpServerFixture {
   void refusesPlainHttpWithReason() throws IOException {
     assertProblem(fetchResponse(COMMAND, "{}"), 400, "tls_required");
     assertThat(node.clientRequests).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-3, 2})
+  void keepsValidCertificateIfRenewedOneIsOutsideItsValidityPeriod(int startDays) throws Exception {
+    Instant startTime = Instant.now().plus(Duration.ofDays(startDays));
+    X509Bundle renewed =
+        TestCertificates.createBuilder()
+            .notBefore(startTime)
+            .notAfter(startTime.plus(Duration.ofDays(1)))
+            .buildSelfSigned();
+    Files.writeString(certificateFile, renewed.getCertificatePEM());
+    Files.writeString(keyFile, renewed.getPrivateKeyPEM());
+
+    certificate.reloadIfChanged();
+
+    try (RawHttpClient client = openTlsConnection(original)) {
+      assertServed(client);
+    }
   }
 
   @Test

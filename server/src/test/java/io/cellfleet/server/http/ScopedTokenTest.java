@@ -19,6 +19,7 @@ import com.nimbusds.jose.crypto.RSASSASigner;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.KeyOperation;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
@@ -39,6 +40,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -147,6 +149,7 @@ final class ScopedTokenTest extends EventStreamFixture {
           "aud":"cells",    | ''                          | aud
           "sub":"alice"     | "sub":""                    | subject
           "sub":"alice"     | "sub":null                  | claim 'sub'
+          "sub":"alice"     | "sub":17                    | claim 'sub'
           "exp":1000600     | "exp":null                  | claim 'exp'
           "exp":1000600     | "exp":2305843009214694552   | claim 'exp'
           "exp":1000600     | "exp":1000600,"nbf":2305843009213693952 | claim 'nbf'
@@ -169,6 +172,19 @@ final class ScopedTokenTest extends EventStreamFixture {
 
     assertProblem(response, 401, "invalid_token");
     assertThat(response.body()).contains(cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"VERIFY, 200", "SIGN, 200", "ENCRYPT, 401"})
+  void acceptsOnlyKeyWhoseOperationsIncludeSignatures(KeyOperation operation, int expectedStatus)
+      throws Exception {
+    RSAKey key = new RSAKey.Builder(rsaKey.toPublicJWK()).keyOperations(Set.of(operation)).build();
+    Files.writeString(jwksFile, "{\"keys\":[%s]}".formatted(key));
+    verifier.reloadKeys();
+
+    String rsaToken = signPayload(JWSAlgorithm.RS256, new RSASSASigner(rsaKey), CLAIMS);
+
+    assertThat(fetchWithToken(QUERY, rsaToken).status()).isEqualTo(expectedStatus);
   }
 
   @Test
