@@ -122,7 +122,7 @@ class FleetIdIT {
     assertThat(runOnPrefix(tokens, "init", "copy", idFlag).exitCode()).isZero();
 
     assertThat(addItem(startNode("copy", tokens), token).headers().firstValue("Cell-Version"))
-        .hasValue("2");
+        .hasValue("32000000000002");
     assertThat(runOnPrefix(tokens, "init", "copy", "--fleet-id=0123456789abcdef").stderr())
         .contains("already has fleet id " + getFleetId(token));
   }

@@ -31,6 +31,7 @@ import io.cellfleet.core.storage.layer.LogRecords;
 import io.cellfleet.core.storage.ownership.OwnershipStore;
 import io.cellfleet.core.storage.ownership.ShardId;
 import io.cellfleet.core.storage.state.CellChanges;
+import io.cellfleet.core.storage.state.VersionFloor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -147,7 +148,7 @@ final class CopyWriter {
     OwnershipRecord.Builder record =
         OwnershipRecord.newBuilder()
             .setShard(image.record().getShard())
-            .setGeneration(image.record().getGeneration())
+            .setGeneration(VersionFloor.getBackupGeneration(image.record().getGeneration()))
             .setFormatVersion(image.record().getFormatVersion())
             .addAllPurgeDatesSeconds(image.record().getPurgeDatesSecondsList())
             .addAllCellPurges(image.record().getCellPurgesList());

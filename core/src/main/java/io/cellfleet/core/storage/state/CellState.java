@@ -72,7 +72,7 @@ public record CellState(long version, Table data, Table replies, long wakeupDate
       CellId cellId, CellRequest command, ExecutionResult result, long dateSeconds, long floor) {
     boolean storesFloor = needsFloor(floor) && !result.mutations().isEmpty();
     long newVersion =
-        result.mutations().isEmpty() ? version : version + 1 + (storesFloor ? floor : 0);
+        result.mutations().isEmpty() ? version : VersionFloor.getNextVersion(version, floor);
     ByteString mutations =
         UnsafeByteOperations.unsafeWrap(
             SortedRun.encode(

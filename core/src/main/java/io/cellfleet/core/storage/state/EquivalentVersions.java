@@ -20,10 +20,11 @@ public final class EquivalentVersions {
 
   /** Returns whether the cell's code and alarms had at {@code version} what {@code state} has. */
   public static boolean isEquivalent(CellState state, long version) {
-    // The versions between 0 and the floor are those of a lost cell.
-    return findLowestVersion(state) <= version
+    // The versions that a jump to the floor has skipped are those of lost states.
+    long lowestVersion = findLowestVersion(state);
+    return lowestVersion <= version
         && version <= state.version()
-        && (version == 0 || version >= VersionFloor.roundDown(state.version()));
+        && (version == lowestVersion || version >= VersionFloor.roundDown(state.version()));
   }
 
   private static long findLowestVersion(CellState state) {
