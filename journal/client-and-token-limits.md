@@ -22,7 +22,7 @@ A model's review listed these as possible bugs. The rule was to fix each that le
 
 | Limit | Verdict |
 | --- | --- |
-| The TypeScript and Python clients do not check a result's members | Open. They return the node's JSON unchanged, so a renamed member is absent and never invented. A check needs the schema at run time, and TypeScript's generated types are erased |
+| The TypeScript and Python clients do not check a result's members | [Fixed in Python](bugs/client/python-result-members.md). TypeScript returns the node's JSON unchanged, so a renamed member is absent and never invented. A check needs the schema at run time, and TypeScript's generated types are erased |
 | The Java client [misses some renames](client-result-members.md) | Open. Without `Cell-Nulls`, an empty `Optional` beside a new member has the same bytes as a renamed one |
 | A sealed interface's record in a `Map` argument lacks `@type` | Unchanged, and the call fails with 400. Adding it would break a member that is declared as that record, and a `Map` does not say which it is |
 | `callMethod` refuses a method of a superclass that is not public | Unchanged. javac compiles that reference to a lambda, whose target only its bytecode has. `sendCommand` and `sendQuery` work |

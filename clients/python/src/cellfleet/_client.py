@@ -1,16 +1,16 @@
 import copy
-import json
 import re
 import ssl
 import uuid
 from collections.abc import Generator, Mapping
 from dataclasses import dataclass
-from typing import Any, Generic, Self, TypeVar
+from typing import Any, ClassVar, Generic, Self, TypeVar
 
 from ._call import MAX_RETRY_TIMEOUT_SECONDS, Call, CallContext, CellRequest
 from ._encoding import encode_json, encode_query, encode_segment
 from ._errors import ResultUnavailableError
 from ._fleet_status import FleetStatusCache
+from ._result_check import ResultDecoder, Schema
 from ._retry_budget import RetryBudget
 from ._subscription import SubscriptionEvent, stream_events
 from ._transport import Transport
@@ -70,6 +70,10 @@ class FleetClient:
 class Cell:
     """Calls the methods of one cell. Immutable, and cheap to create. `cellfleet-generate` writes typed subclasses."""
 
+    # A generated subclass has the schema of each method's result, and the named schemas to which those refer.
+    _result_schemas: ClassVar[Mapping[str, Schema]] = {}
+    _named_schemas: ClassVar[Mapping[str, Schema]] = {}
+
     def __init__(self, client: FleetClient, cell_type: str, cell_id: str) -> None:
         self._context = client._context
         self._path = f"/v1/cells/{encode_segment('cell_type', cell_type)}/{encode_segment('cell_id', cell_id)}"
@@ -96,25 +100,29 @@ class Cell:
         if idempotency_key is not None and not re.fullmatch("[!-~]{1,256}", idempotency_key):
             raise ValueError(f"{idempotency_key=} must have 1 to 256 visible ASCII characters")
         return self._send_request(
+            method,
             CellRequest(
                 f"{self._path}/{encode_segment('method', method)}",
                 self._precondition,
                 encode_json({} if argument is None else argument),
                 idempotency_key or str(uuid.uuid4()),
                 may_be_repeat=idempotency_key is not None,
-            )
+            ),
         )
 
     def send_query(self, method: str, argument: Mapping[str, object] | None = None) -> Reply[Any]:
         """Runs a query, which sees every command that was acknowledged before this call."""
-        return self._send_request(CellRequest(self._format_query(method, argument), self._precondition))
+        return self._send_request(method, CellRequest(self._format_query(method, argument), self._precondition))
 
     def subscribe_to_query(
         self, method: str, argument: Mapping[str, object] | None = None
     ) -> Generator[SubscriptionEvent[Any], None, None]:
         """Yields a query's current result, and then each change. It reconnects by itself until it is closed."""
         headers = {**self._precondition, "Cell-Decimals": "string"}
-        return stream_events(self._context, self._format_query(method, argument), headers)
+        return stream_events(self._context, self._format_query(method, argument), headers, self._create_decoder(method))
+
+    def _create_decoder(self, method: str) -> ResultDecoder:
+        return ResultDecoder(self._result_schemas.get(method, {}), self._named_schemas)
 
     def _format_query(self, method: str, argument: Mapping[str, object] | None) -> str:
         return f"{self._path}/{encode_segment('method', method)}{encode_query(argument or {})}"
@@ -124,11 +132,12 @@ class Cell:
         cell._precondition = precondition
         return cell
 
-    def _send_request(self, request: CellRequest) -> Reply[Any]:
+    def _send_request(self, method: str, request: CellRequest) -> Reply[Any]:
         response = Call(self._context, request).run_attempts()
         try:
             version = int(response.headers["Cell-Version"])
-            return Reply(json.loads(response.data), version, response.headers.get("Idempotent-Replayed") == "true")
+            value = self._create_decoder(method).decode_result(response.data)
+            return Reply(value, version, response.headers.get("Idempotent-Replayed") == "true")
         except ValueError as cause:
             message = f"{request.target} succeeded, but its result is unreadable: {cause}"
             raise ResultUnavailableError(message, 200, "unreadable_result") from cause

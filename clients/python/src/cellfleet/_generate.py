@@ -4,6 +4,7 @@ import argparse
 import builtins
 import json
 import keyword
+import pprint
 import re
 import sys
 from collections.abc import Iterable
@@ -49,11 +50,14 @@ class ModuleGenerator:
         }
         self._namespace = Namespace(dir(builtins))
         self._type_names = {name: self._namespace.allocate_name(name) for name in self._schemas}
+        self._schemas_name = self._namespace.allocate_name("_SCHEMAS")
         self._definitions = [HEADER]
 
     def generate_module(self) -> str:
         for name, schema in self._schemas.items():
             self._define_type(self._type_names[name], schema)
+        schemas_text = pprint.pformat(self._schemas, width=120, sort_dicts=False)
+        self._definitions.append(f"{self._schemas_name}: dict[str, typing.Any] = {schemas_text}")
         methods_by_type: dict[str, dict[str, JsonObject]] = {}
         for path, path_item in self._paths.items():
             cell_type, _, method = path.removeprefix("/v1/cells/").split("/")
@@ -88,13 +92,14 @@ class ModuleGenerator:
         return SCALAR_TYPES[schema["type"]]
 
     def _format_content_type(self, message: JsonObject) -> str:
-        return self._format_type(message["content"]["application/json"]["schema"])
+        return self._format_type(get_content_schema(message))
 
     def _define_cell_class(self, cell_type: str, methods: dict[str, JsonObject]) -> None:
         check_distinct_names(cell_type, methods)
         type_prefix = convert_to_pascal_case(cell_type)
         method_namespace = Namespace([*dir(Cell), *self._type_names.values()])
         members = [CONSTRUCTOR.format(cell_type=cell_type)]
+        result_schemas = ""
         # The cell's own methods get their names before any subscription, so a new query renames none of them.
         names = {method: method_namespace.allocate_name(convert_to_snake_case(method)) for method in methods}
         for method, path_item in methods.items():
@@ -110,6 +115,7 @@ class ModuleGenerator:
             else:
                 call = f"send_query({arguments})"
             result_type = self._format_content_type(operation["responses"]["200"])
+            result_schemas += f"        {method!r}: {get_content_schema(operation['responses']['200'])!r},\n"
             members.append(
                 f"    def {name}({parameters}) -> cellfleet.Reply[{result_type}]:\n        return self.{call}"
             )
@@ -120,6 +126,7 @@ class ModuleGenerator:
                     f"    def {name}({parameters}) -> {events_type}:\n"
                     f"        return self.subscribe_to_query({arguments})"
                 )
+        members.append(f"    _named_schemas = {self._schemas_name}\n    _result_schemas = {{\n{result_schemas}    }}")
         class_name = self._namespace.allocate_name(type_prefix + "Cell")
         self._definitions.append(f"class {class_name}(cellfleet.Cell):\n" + "\n\n".join(members))
 
@@ -135,6 +142,11 @@ class ModuleGenerator:
         required_names = [parameter["name"] for parameter in parameters if parameter.get("required")]
         self._define_type(name, {"properties": properties, "required": required_names})
         return name if required_names else f"{name} | None = None"
+
+
+def get_content_schema(message: JsonObject) -> JsonObject:
+    schema: JsonObject = message["content"]["application/json"]["schema"]
+    return schema
 
 
 def check_distinct_names(cell_type: str, methods: Iterable[str]) -> None:

@@ -1,4 +1,3 @@
-import json
 import random
 import time
 from collections.abc import Generator, Mapping
@@ -9,6 +8,7 @@ from typing import Any, Generic, TypeVar
 from ._call import CallContext
 from ._errors import NotAppliedError, ResultUnavailableError
 from ._event_reader import EventReader, classify_event
+from ._result_check import ResultDecoder
 from ._stopwatch import Stopwatch
 from ._transport import AttemptFailure
 
@@ -38,7 +38,7 @@ class SubscriptionEvent(Generic[Value_co]):
 
 
 def stream_events(
-    context: CallContext, target: str, headers: Mapping[str, str]
+    context: CallContext, target: str, headers: Mapping[str, str], decoder: ResultDecoder
 ) -> Generator[SubscriptionEvent[Any], None, None]:
     """Reconnects until a permanent error, or until no connection has delivered a result for the retry timeout."""
     outage: Stopwatch | None = Stopwatch()
@@ -55,7 +55,7 @@ def stream_events(
                     # The first event of a further connection usually repeats the last result.
                     if (content := (event.get(b"event"), event.get(b"data"))) != previous_content:
                         previous_content = content
-                        yield decode_event(target, event)
+                        yield decode_event(target, event, decoder)
             failure = event
         outage = outage or Stopwatch()
         delay_seconds = failure.retry_after_seconds or backoff_seconds * random.uniform(0.5, 1)
@@ -68,12 +68,12 @@ def stream_events(
         time.sleep(delay_seconds)
 
 
-def decode_event(target: str, fields: Mapping[bytes, bytes]) -> SubscriptionEvent[Any]:
+def decode_event(target: str, fields: Mapping[bytes, bytes], decoder: ResultDecoder) -> SubscriptionEvent[Any]:
     try:
         version = int(fields[b"id"])
         if fields.get(b"event") == b"rejection":
             return SubscriptionEvent(version, classify_event(target, fields).error)
-        return SubscriptionEvent(version, json.loads(fields.get(b"data", b"")))
+        return SubscriptionEvent(version, decoder.decode_result(fields.get(b"data", b"")))
     except ValueError as cause:
         raise ResultUnavailableError(
             f"A result of {target} is unreadable: {cause}", 200, "unreadable_result"
