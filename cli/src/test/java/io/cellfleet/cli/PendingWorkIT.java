@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -126,6 +127,22 @@ class PendingWorkIT {
       assertThat(reply.join().value().value()).isEqualTo("called charged");
     }
     assertThat(readEvents("receiver")).contains("\"call;\"");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-46: a finished task leaves no trace",
+      withExceptions = AssertionError.class)
+  void refusesRestoreOfCellWhoseTaskHasRunSinceBackup() throws IOException {
+    startFleet(1);
+    startPayment("a", "receiver").join();
+    await().atMost(TIMEOUT).until(() -> listEntries().isEmpty());
+    runSuccessfully("backup", "--to", COPY_URL);
+    fleet.retryRequest("payer/a/startPayment", "{\"value\": \"receiver\"}");
+    await().atMost(TIMEOUT).until(() -> Set.copyOf(charges).size() > 1 && listEntries().isEmpty());
+
+    assertThat(fleet.runCommand("restore", "--from", COPY_URL, "--all").stderr())
+        .contains("--allow-external-effects");
   }
 
   @Test

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Restores cells that exchange messages, on node processes. */
@@ -213,6 +214,31 @@ class RestoreMessagesIT {
     }
     assertThat(runSuccessfully("export", "warehouse/concurrent").stdout())
         .contains("\"closed\":true");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-45: the cell's message may be undone at its other end",
+      withExceptions = AssertionError.class)
+  void keepsCellsThatExchangeMessageAfterRestoreHasStarted() throws IOException {
+    startFleet(1);
+    setClosed("a", false);
+    runSuccessfully("backup", "--to", COPY_URL);
+    var isShipped = new AtomicBoolean();
+    try (var proxy =
+        new AdminProxy(
+            fleet,
+            request -> {
+              if (request.hasStep(RestorePhase.RESTORE_LOCKED) && !isShipped.getAndSet(true)) {
+                shipAndAwaitOrder("sender", "receiver", 5);
+              }
+              return request.forwardRequest();
+            })) {
+      runSuccessfully(
+          "restore", "--from", COPY_URL, "--all", "--delete-newer", proxy.getAdminFlag());
+    }
+
+    assertThat(readSummary("receiver").stock()).isEqualTo(5);
   }
 
   @Test

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 class ResultTypeTest {
@@ -132,6 +133,17 @@ class ResultTypeTest {
         .hasMessageContaining("[cents]");
     assertThat(decodeResult("{'cents':500}", BalanceBean.class, hasExplicitNulls).cents)
         .isEqualTo(500);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-41: an empty Optional beside a new member has the same bytes",
+      withExceptions = AssertionError.class)
+  void refusesRenamedOptionalWithoutExplicitNulls() {
+    assertThatThrownBy(() ->
+            decodeResult(
+                "{'cents':5,'remark':'paid'}", Balance.class, /* hasExplicitNulls= */ false))
+        .isInstanceOf(IllegalStateException.class);
   }
 
   @Test

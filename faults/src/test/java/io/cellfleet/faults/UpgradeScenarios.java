@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.Parser;
 import io.cellfleet.bench.fleet.NodeMonitor;
 import io.cellfleet.bench.fleet.Polling;
+import io.cellfleet.bench.history.Json;
 import io.cellfleet.core.cluster.membership.Releases;
 import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.OwnershipRecord;
@@ -196,6 +197,27 @@ class UpgradeScenarios extends LedgerScenario {
           fleet.getProcesses().killNodes(List.of(writer));
           startNodes(nodes, PREVIOUS);
           expectVersions(PREVIOUS, PREVIOUS, PREVIOUS, PREVIOUS);
+        });
+  }
+
+  /** An expected failure (KI-47). It is a check, because every exception fails a scenario. */
+  @Test
+  void reproducesIgnoredPreconditionOnPreviousRelease() throws Exception {
+    runFault(
+        startPreviousRelease(),
+        () -> {
+          String body = Json.MAPPER.writeValueAsString(new LedgerCell.Addition("name", "payload"));
+          int status =
+              probes
+                  .sendRequest(
+                      fleet.getNodes().getFirst(),
+                      "ledger/guarded/appendName",
+                      body,
+                      "If-Match",
+                      "\"7\"")
+                  .status();
+          results.recordCheck(
+              "status of a command with a false If-Match (KI-47)", status, status == 200);
         });
   }
 

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client that follows the OpenAPI document gets each decimal as a string. */
 final class DecimalResultTest extends HttpServerFixture {
@@ -139,6 +140,22 @@ final class DecimalResultTest extends HttpServerFixture {
     node.clientHandler = _ -> completedFuture(replay.build());
 
     assertThat(fetchResponse(DEPOSIT, "").body()).isEqualTo(RESULT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-43: the entry node's version lacks the member",
+      withExceptions = AssertionError.class)
+  void quotesReplayedDecimalThatOnlyOwnerDeclares() throws IOException {
+    CellResponse.Builder replay = result.toBuilder();
+    replay
+        .getReplyBuilder()
+        .setBody(ByteString.copyFromUtf8("{\"amount\":1,\"fee\":10}"))
+        .setReplayed(true);
+    node.clientHandler = _ -> completedFuture(replay.build());
+
+    assertThat(fetchResponse(DEPOSIT, "", HEADER).body())
+        .isEqualTo("{\"amount\":\"1\",\"fee\":\"10\"}");
   }
 
   @Test
