@@ -1,6 +1,6 @@
 # Verdicts on the caveats of backups and restores
 
-A model listed these from the manual and the journal of 0.4.0. The reasons below come from reading, and no second reader has tried to refute them yet.
+A model listed these from the manual and the journal of 0.4.0. The reasons below come from reading, and a second model has read them. It found no fix for N13, N17 or N31, and proposed those that are marked as not built.
 
 | Entry | Caveat | Verdict |
 | --- | --- | --- |
@@ -15,8 +15,8 @@ A model listed these from the manual and the journal of 0.4.0. The reasons below
 | N36 | `call` runs on a cell that is deleted meanwhile | [Fixed](bugs/backup/call-deleted-cell.md) |
 | N36 | `call` misses cells that are created meanwhile | No fix is possible: a cell can be created just after any last scan. The version that creates cells must write the new form |
 | N36 | `import` checks no `@Range` or constructor | Not examined here |
-| N36 | `export` of a running fleet is inconsistent between cells | Each cell is whole and current. A consistent cut needs the pause of messages, and so a write to the bucket, which `export` must not need. An export of a backup is consistent, [also during an incremental backup](bugs/backup/replaced-copy.md) |
-| N36 | `changes` can repeat a page | No fix is possible: a write to stdout and one to the cursor's file cannot be atomic. The other order would lose the page. Versions identify the repeat |
-| N36 | The sink replaces U+0000 | PostgreSQL's `text` and `jsonb` cannot hold it. A refusal would stop the sink for every cell, and an escape would change the values that contain the escape character |
-| N36 | A dry run accepts a recent plain copy as `--bucket` | It changes nothing, and such a copy is at most one lease renewal old. A real run refuses the copy before its first replacement |
+| N36 | `export` of a running fleet is inconsistent between cells | Each cell is whole and current. Without history, a consistent cut needs the pause of messages, and so a write to the bucket, which `export` must not need. **Not built:** `export --at`, which needs none. It is a new option, and `backup --at` with an export of that backup gives the same result. An export of a backup is consistent, [also during an incremental backup](bugs/backup/replaced-copy.md) |
+| N36 | `changes` can repeat a page | A write to stdout and one to the cursor's file cannot be atomic, and the other order would lose the page. Versions identify the repeat. **Not built:** an output file whose length is stored with the cursor, and which a restart truncates. It is a new option, and a process that follows the file would still see the repeat |
+| N36 | The sink replaces U+0000 | PostgreSQL's `text` and `jsonb` cannot hold it. A refusal would stop the sink for every cell, and an escape would change the values that contain the escape character. **Not built:** a second, nullable column with the original JSON as `bytea`. It changes the tables of every existing sink, and queries of the first column would still get the replacement |
+| N36 | A dry run accepts a recent plain copy as `--bucket` | [Fixed](bugs/backup/dry-run-on-plain-copy.md) |
 | N37 | An incremental backup keeps damage | [Fixed](bugs/backup/incremental-keeps-damage.md) |

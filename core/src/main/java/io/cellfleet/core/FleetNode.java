@@ -25,6 +25,7 @@ import io.cellfleet.core.operations.rollout.GateDecision;
 import io.cellfleet.core.operations.rollout.GateQuery;
 import io.cellfleet.core.operations.rollout.RolloutObject;
 import io.cellfleet.core.operations.rollout.RolloutObjectStore;
+import io.cellfleet.core.proto.BucketOrigin;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ClusterVersionStatus;
@@ -41,6 +42,7 @@ import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.restore.RestoreRecordStore;
 import io.cellfleet.core.storage.schema.SchemaImport;
 import io.cellfleet.core.storage.schema.SchemaStore;
+import io.cellfleet.core.storage.settings.OriginStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -260,6 +262,13 @@ public final class FleetNode implements Node {
   @Override
   public RestoreRecordStore getRestoreRecords() {
     return new RestoreRecordStore(createBucket());
+  }
+
+  @Override
+  public CompletableFuture<Long> readOriginDateSeconds() {
+    return new OriginStore(scope, createBucket())
+        .readOrigin()
+        .thenApply(BucketOrigin::getDateSeconds);
   }
 
   @Override

@@ -129,6 +129,9 @@ public interface Node {
   /** Returns the access to the bucket's record of restores. */
   RestoreRecordStore getRestoreRecords();
 
+  /** Reads the date that tells this node's bucket from its copies, or 0 if it has no origin. */
+  CompletableFuture<Long> readOriginDateSeconds();
+
   /** Returns the bucket's record of rollouts, or nothing if this node cannot read it in time. */
   default CompletableFuture<Optional<RolloutObject>> readRolloutObject() {
     return CompletableFuture.completedFuture(Optional.empty());

@@ -117,6 +117,11 @@ class ForwardingNode implements Node {
   }
 
   @Override
+  public CompletableFuture<Long> readOriginDateSeconds() {
+    return delegate.readOriginDateSeconds();
+  }
+
+  @Override
   public RestoreRecordStore getRestoreRecords() {
     return delegate.getRestoreRecords();
   }

@@ -65,6 +65,7 @@ final class CellRestorer implements RestoreRun.Listener {
     }
     if (options.deleteNewer()) {
       buckets.checkFleetLease(client.readLeaseVersion());
+      buckets.checkFleetOrigin(client.readOriginDateSeconds());
     }
     this.initialCells = options.deleteNewer() ? buckets.listFleetCells(options) : Set.of();
     if (options.deleteNewer()) {

@@ -13,6 +13,7 @@ import io.cellfleet.core.proto.RecordedSchema;
 import io.cellfleet.core.proto.RestoreRecord;
 import io.cellfleet.core.storage.lease.LeaseVersion;
 import io.cellfleet.core.storage.schema.SchemaImport;
+import io.cellfleet.core.storage.settings.OriginStore;
 import io.cellfleet.core.storage.state.CellId;
 import io.cellfleet.core.storage.state.CellState;
 import java.util.LinkedHashSet;
@@ -140,6 +141,21 @@ record RestoreBuckets(
       if (!connection.hasLeaseVersion(expectedVersion)) {
         throw new CommandException(
             "--bucket is not the bucket of the --admin node: it lacks that node's current lease");
+      }
+    }
+  }
+
+  /** A recent plain copy has the current lease too. An {@code expectedDateSeconds} of 0 passes. */
+  void checkFleetOrigin(long expectedDateSeconds) {
+    try (BucketConnection connection = fleet.orElseThrow().openConnection()) {
+      long dateSeconds =
+          connection
+              .callBucket((scope, bucket) -> new OriginStore(scope, bucket).readOrigin())
+              .getDateSeconds();
+      if (expectedDateSeconds != 0 && dateSeconds != expectedDateSeconds) {
+        throw new CommandException(
+            "--bucket is not the bucket of the --admin node, but a copy: its object 'origin' has date=%d, expected %d"
+                .formatted(dateSeconds, expectedDateSeconds));
       }
     }
   }

@@ -81,6 +81,13 @@ public final class RestoreClient implements RestoreTarget {
     return requestDate("GET", "/v1/restore/date", new byte[0]);
   }
 
+  /** Returns 0 if the node's bucket has no origin, or the node has release 0.4.0. */
+  long readOriginDateSeconds() {
+    return requestJson("GET", AdminClient.RESTORE_STATUS_PATH, new byte[0], "record")
+        .path("originDateSeconds")
+        .asLong(0);
+  }
+
   LeaseVersion readLeaseVersion() {
     JsonNode status =
         requestJson("GET", AdminClient.RESTORE_STATUS_PATH, new byte[0], "leaseVersion");

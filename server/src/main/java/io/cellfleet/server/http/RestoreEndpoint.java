@@ -41,8 +41,8 @@ final class RestoreEndpoint {
   static final String DATE_PATH = PATH + "/date";
 
   /**
-   * Returns the {@link RestoreRecord}, the node's lease version, and whether the cluster version is
-   * finalized.
+   * Returns the {@link RestoreRecord}, the node's lease version, the date of its bucket's origin,
+   * and whether the cluster version is finalized.
    */
   static final String STATUS_PATH = PATH + "/status";
 
@@ -161,15 +161,19 @@ final class RestoreEndpoint {
   private static CompletableFuture<FullHttpResponse> encodeStatus(
       Node node, CompletableFuture<RestoreRecord> record) {
     return CorruptObjectException.recoverWith(
-        record.thenApply(stored ->
-            encodeJson(
-                Map.of(
-                    "record",
-                    stored.toByteArray(),
-                    "finalized",
-                    node.isFinalized(),
-                    "leaseVersion",
-                    node.getLeaseVersion()))),
+        record.thenCombine(
+            node.readOriginDateSeconds(),
+            (stored, originDateSeconds) ->
+                encodeJson(
+                    Map.of(
+                        "record",
+                        stored.toByteArray(),
+                        "finalized",
+                        node.isFinalized(),
+                        "leaseVersion",
+                        node.getLeaseVersion(),
+                        "originDateSeconds",
+                        originDateSeconds))),
         RestoreEndpoint::encodeCorruption);
   }
 

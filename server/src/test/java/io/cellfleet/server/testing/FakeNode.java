@@ -234,6 +234,11 @@ public final class FakeNode implements Node {
   }
 
   @Override
+  public CompletableFuture<Long> readOriginDateSeconds() {
+    throw new UnsupportedOperationException("A FakeNode has no bucket");
+  }
+
+  @Override
   public RestoreRecordStore getRestoreRecords() {
     throw new UnsupportedOperationException("A FakeNode has no bucket");
   }
