@@ -7,7 +7,7 @@
 **Cause.** The command fenced the owner of a damaged layer, and read only the bucket.
 
 **Fix.** Before its first fence, the command lists the shards in `settings`. Each owner writes its whole, committed resident cells as layers (`ResidentCellDumper`), and removes its shard from the list.
-The salvage starts from those states, and reports no loss for them. The layers have a generation that no owner sweeps before the repair, so a repeated run finds them too.
+The salvage starts from those states, and reports no loss for them. The layers have a generation that no owner sweeps [while the shard is damaged](cancelled-accept-loss-dump.md), so a repeated run finds them too.
 If a live owner does not answer within 3 minutes, as one of 0.4.0 cannot, the command refuses before it changes a cell. For a lost record, whose owner is unknown, it waits at most 45 s.
 
 | Option | Verdict |
@@ -22,4 +22,4 @@ If a live owner does not answer within 3 minutes, as one of 0.4.0 cannot, the co
 **What remains.** A large cell that is only partly resident is salvaged from the bucket alone. Intact writes after a gap are still discarded: each holds only the keys that it changed,
 so applying it would yield a state that never existed, such as a map whose count differs from its entries.
 
-**Test.** `AcceptLossIT.keepsResidentCellsOfLostLayer`, which was not run without the fix. `CellSalvageTest.replacesDumpedStateByLaterWholeState` covers a merge that follows a dump.
+**Test.** `AcceptLossIT.keepsResidentCellsOfLostLayer`, with concurrent writes, which was not run without the fix. `CellSalvageTest.replacesDumpedStateByLaterWholeState` covers a merge that follows a dump.

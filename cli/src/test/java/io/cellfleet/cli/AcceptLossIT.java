@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import io.cellfleet.bench.fleet.LocalBucket;
+import io.cellfleet.cli.main.Main;
 import io.cellfleet.core.proto.CellChange;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.LayerRun;
@@ -29,6 +30,8 @@ import io.cellfleet.core.storage.state.CellState;
 import io.cellfleet.core.storage.state.Transaction;
 import io.cellfleet.core.storage.state.VersionFloor;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -123,8 +126,12 @@ class AcceptLossIT {
     bucket.writeObject(prefix + key, new byte[0]);
     addNotes(List.of("c0"), "later");
 
-    assertThat(acceptLoss(List.of(key))).isEmpty();
+    var affected = CompletableFuture.supplyAsync(() -> acceptLoss(List.of(key)));
+    do {
+      addNotes(listCells(record), "concurrent");
+    } while (!affected.isDone());
 
+    assertThat(affected.get()).isEmpty();
     checkCells(Map.of());
     checkRepairedBucket();
   }
@@ -139,16 +146,17 @@ class AcceptLossIT {
     for (String key : keys) {
       bucket.writeObject(prefix + key, new byte[0]);
     }
-    // This leaves what a run with both keys leaves if it ends between their shards.
-    acceptLoss(keys.subList(0, 1));
-    assertThat(fleet.runCommand("accept-loss", keys.getFirst(), keys.getLast()).exitCode()).isOne();
-    for (String key : keys) {
-      bucket.writeObject(prefix + "losses/" + key, new byte[0]);
-    }
+    interruptBeforeSecondShard(keys);
+    assertThat(List.of(readLeaf("c0"), readLeaf(otherId)))
+        .filteredOn(record -> VersionFloor.getFloor(record.getGeneration()) == FIRST_FLOOR)
+        .hasSize(1);
+    assertThat(listKeys("losses/"))
+        .containsExactlyInAnyOrderElementsOf(Iterables.transform(keys, "losses/"::concat));
 
     acceptLoss(keys);
 
     assertThat(listKeys("losses/")).isEmpty();
+    assertThat(fleet.runCommand("accept-loss", keys.getFirst()).exitCode()).isOne();
     fleet.startNodes();
     for (String id : List.of("c0", otherId)) {
       assertThat(fleet.addNote(id, "new")).isEqualTo(200);
@@ -392,6 +400,31 @@ class AcceptLossIT {
 
   private Lease readOwnerLease() throws Exception {
     return readMessage("leases/" + readLeaf("c0").getOwner(), Lease.parser());
+  }
+
+  /** Runs the command until it reports its second shard, which precedes that shard's release. */
+  private static void interruptBeforeSecondShard(List<String> keys) {
+    var stderr =
+        new StringWriter() {
+          private int shardCount;
+
+          @Override
+          public void write(String text, int offset, int length) {
+            if (text.startsWith("Shard ", offset) && ++shardCount == 2) {
+              throw new CommandException("interrupted by the test");
+            }
+            super.write(text, offset, length);
+          }
+        };
+    int exitCode =
+        Main.createCommandLine(fleet.getEnvironment())
+            .setOut(new PrintWriter(new StringWriter()))
+            .setErr(new PrintWriter(stderr))
+            .execute(
+                Stream.concat(Stream.of("accept-loss", "--json"), keys.stream())
+                    .toArray(String[]::new));
+    assertThat(exitCode).isOne();
+    assertThat(stderr.toString()).contains("interrupted by the test");
   }
 
   /** Returns the affected cells by id. */

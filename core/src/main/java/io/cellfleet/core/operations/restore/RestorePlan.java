@@ -123,9 +123,10 @@ public final class RestorePlan {
     boolean isClosed = currentSum == balanceSum || (currentSum == 0 && !hasUnselectedCells);
     if (!isClosed) {
       throw new RestoreException(
-          "the selected cells have exchanged messages with unselected ones since the backup, so only"
-              + " one end of each would be undone. Select both ends (a cell that the backup lacks"
-              + " needs --delete-newer), or pass --allow-external-effects");
+          "either the selected cells have exchanged messages with unselected ones since the backup,"
+              + " so only one end of each would be undone, or accept-loss has discarded the writes"
+              + " that counted their messages. Select both ends (a cell that the backup lacks needs"
+              + " --delete-newer), or pass --allow-external-effects");
     }
   }
 

@@ -70,7 +70,13 @@ public final class CheckpointSubsystem {
             lifecycle::isReady,
             lifecycle::isReleasingShards);
     var sweeper =
-        new LayerSweeper(storage.bucket, shards, storage.shardFiles, cluster.barrier, compactor);
+        new LayerSweeper(
+            storage.bucket,
+            shards,
+            storage.shardFiles,
+            cluster.barrier,
+            compactor,
+            new DumpSweeper(storage.ownershipRecords, layers, storage.shardFiles, memory));
     var verifier = new DamagedLayerVerifier(shards, layers, memory);
     var preloader = new IndexPreloader(layers, storage.indexes, shards, compactor, memory);
 

@@ -46,6 +46,7 @@ final class LayerSweeper {
   private final ShardFiles files;
   private final BucketBarrier barrier;
   private final LayerCompactor compactor;
+  private final DumpSweeper dumps;
   private final Set<Shard> sweptShards = new HashSet<>();
   private int sweepCount;
 
@@ -54,7 +55,9 @@ final class LayerSweeper {
       OwnedShards shards,
       ShardFiles files,
       BucketBarrier barrier,
-      LayerCompactor compactor) {
+      LayerCompactor compactor,
+      DumpSweeper dumps) {
+    this.dumps = dumps;
     this.compactor = compactor;
     this.bucket = bucket;
     this.shards = shards;
@@ -91,9 +94,11 @@ final class LayerSweeper {
           List<String> currentKeys =
               new ArrayList<>(listUnreferenced(shard, keys, shard.getGeneration() + 1));
           currentKeys.removeAll(earlierKeys);
-          return currentKeys.isEmpty()
-              ? completedFuture(null)
-              : barrier.confirmOwnership().thenRun(() -> deleteIfIdle(shard, currentKeys));
+          return CompletableFuture.allOf(
+              dumps.deleteRedundantDumps(shard, keys),
+              currentKeys.isEmpty()
+                  ? completedFuture(null)
+                  : barrier.confirmOwnership().thenRun(() -> deleteIfIdle(shard, currentKeys)));
         });
   }
 

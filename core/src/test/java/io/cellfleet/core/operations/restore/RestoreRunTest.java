@@ -24,6 +24,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestoreRunTest {
   /** The long id makes each message key 1 MiB. */
@@ -118,13 +119,7 @@ class RestoreRunTest {
 
   @Test
   void checksBalanceOfOtherBackupWhenItTakesOverInterruptedRun() {
-    var transaction = new Transaction(CellState.EMPTY.data());
-    transaction.allowWrites();
-    Inbox.addReceipt(transaction, "message of an unselected cell");
-    var result = new ExecutionResult.Returned(ByteString.EMPTY, transaction.takeMutations());
-    CellState afterMessage =
-        CellState.EMPTY.applyChange(
-            CellState.EMPTY.createChange(CELL, CellRequest.getDefaultInstance(), result, 0));
+    CellState afterMessage = createStateAfterMessage();
     var fleet = new StubFleet();
     fleet.balance = OptionalLong.of(MessageBalance.readBalance(afterMessage.data()));
     fleet.failsReplacement = true;
@@ -136,9 +131,42 @@ class RestoreRunTest {
     assertThat(restoreOneCell(fleet, afterMessage)).isCompleted();
   }
 
+  @Test
+  void namesAcceptedLossAsPossibleCauseOfRefusal() {
+    assertThat(restoreLostCell().exceptionNow()).hasMessageContaining("accept-loss");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-91: The message balance of a cell is lost with its writes",
+      withExceptions = AssertionError.class)
+  void restoresLostCellWhoseOnlyMessagePrecedesBackup() {
+    assertThat(restoreLostCell()).isCompleted();
+  }
+
+  /** The backup has one message from an unselected cell, and the fleet has an empty cell. */
+  private static CompletableFuture<Void> restoreLostCell() {
+    var fleet = new StubFleet();
+    fleet.balance = OptionalLong.of(0);
+    return restoreOneCell(fleet, createStateAfterMessage());
+  }
+
+  private static CellState createStateAfterMessage() {
+    var transaction = new Transaction(CellState.EMPTY.data());
+    transaction.allowWrites();
+    Inbox.addReceipt(transaction, "message of an unselected cell");
+    var result = new ExecutionResult.Returned(ByteString.EMPTY, transaction.takeMutations());
+    return CellState.EMPTY.applyChange(
+        CellState.EMPTY.createChange(CELL, CellRequest.getDefaultInstance(), result, 0));
+  }
+
   private static CompletableFuture<Void> restoreOneCell(StubFleet fleet, CellState backupState) {
     fleet.messageCount = 0;
-    CellSource backup = handler -> handler.accept(CELL, backupState);
+    CellSource backup =
+        handler -> {
+          handler.accept(CELL, backupState);
+          handler.accept(new CellId(1, "shop", "unselected"), CellState.EMPTY);
+        };
     var options =
         new RestoreOptions(
             "backup",
