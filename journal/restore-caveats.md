@@ -7,6 +7,7 @@ A model listed these from the manual and the journal of 0.4.0. The reasons below
 | N13 | A plain copy of a running fleet's bucket is usually unusable | No fix is possible. S3 has no snapshot of several objects, and the fleet cannot see another tool's reads. `backup` exists for this |
 | N13 | Nodes that start on a backup modify it | That is what starting a fleet on it means. `restore` and `backup --incremental` refuse such a prefix before any change |
 | N13 | A replacement that starts before the old nodes stop gives two owners per cell | No complete fix is possible. The two prefixes share no object, and a replacement must be able to start when the old bucket is unreachable. It takes the operator's `init --fleet-id` before old tokens work on it |
+| N15 | A fleet on a backup reuses versions, and forgets later idempotency keys | [The first is fixed](bugs/backup/replacement-reuses-versions.md). The keys were only in the lost bucket |
 | N17 | A restore fires alarms again | Required. The alarm's effect on the cell is undone, so a restored alarm that did not fire would be lost |
 | N17 | Crossing messages are neither cancelled nor repeated, current tasks are dropped, and a call can get `restored` | Refused before any change, now also for [finished messages](bugs/backup/partial-restore-messages.md). With `--allow-external-effects` no right result exists, because the other end is not restored |
 | N17 | One option overrides all checks | The refusal [names all of them](bugs/history/first-refusal-only.md) |
