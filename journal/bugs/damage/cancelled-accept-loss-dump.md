@@ -21,4 +21,4 @@ that the bucket lacks, and `ShardFiles` deletes it. So no run, live or interrupt
 **What remains.** The dump stays while the shard is damaged ([KI-92](../../../docs/known-issues.md#ki-92)), or its owner has release 0.4.0. Purging single cells from it is possible, but not built:
 a running command lists and reads dumps without a lock, so it would have to detect their replacement.
 
-**Test.** `ResidentCellDumpTest`.
+**Test.** `ResidentCellDumpTest`. Four of its tests fail without the fix, and one without the check of the layers.

@@ -56,8 +56,8 @@ public final class VersionFloor {
 
   /**
    * Returns the generation in the keys of the layers into which an owner with {@code generation}
-   * dumps its resident cells. No owner sweeps them before {@code accept-loss} has published its own
-   * layers, which have the next number.
+   * dumps its resident cells. While the shard is damaged, no owner sweeps them. The layers that
+   * {@code accept-loss} publishes have the next number.
    */
   public static long getDumpGeneration(long generation) {
     return getNextFloorGeneration(generation) - 2;
