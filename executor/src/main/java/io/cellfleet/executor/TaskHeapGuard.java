@@ -1,16 +1,25 @@
 package io.cellfleet.executor;
 
-import java.util.function.Supplier;
-
 /**
  * Stops the attempt of a task before it takes the last of the heap, as {@link HeapGuard} stops a
  * call. The JVM does not count a virtual thread's allocation, so this guard samples the heap's
  * usage, and cannot tell which attempt retains the memory. The attempt fails, and is retried.
  *
- * <p>Each attempt's thread owns one instance.
+ * <p>An attempt can run its code on any thread, also on one of a shared pool. So each thread that
+ * runs application code and is no {@link WorkerThread} owns one instance.
  */
 final class TaskHeapGuard {
-  private static final ScopedValue<TaskHeapGuard> CURRENT = ScopedValue.newInstance();
+  /** No {@link OutOfMemoryError}, which ends the process if a thread does not catch it. */
+  static final class HeapShortageError extends Error {
+    private static final long serialVersionUID = 1;
+
+    HeapShortageError() {
+      super("The attempt was stopped, because the node's heap is nearly full");
+    }
+  }
+
+  private static final ThreadLocal<TaskHeapGuard> CURRENT =
+      ThreadLocal.withInitial(TaskHeapGuard::new);
 
   /** The number of checks between two samples, while the heap's usage grows slowly. */
   private static final int MAX_SAMPLE_INTERVAL = 32;
@@ -23,17 +32,11 @@ final class TaskHeapGuard {
 
   private TaskHeapGuard() {}
 
-  static <T> T runAttempt(Supplier<T> attempt) {
-    return ScopedValue.where(CURRENT, new TaskHeapGuard()).call(attempt::get);
-  }
-
-  /** Called at each cancellation check. In an attempt, it may wait or throw an error. */
+  /** Called at each cancellation check. May wait, or throw {@link HeapShortageError}. */
   static void countCheck() {
-    if (CURRENT.isBound()) {
-      TaskHeapGuard guard = CURRENT.get();
-      if (--guard.remainingCheckCount <= 0) {
-        guard.sampleHeap();
-      }
+    TaskHeapGuard guard = CURRENT.get();
+    if (--guard.remainingCheckCount <= 0) {
+      guard.sampleHeap();
     }
   }
 
@@ -56,7 +59,7 @@ final class TaskHeapGuard {
     try {
       new HeapGuard().waitForReserve(/* callBytes= */ 0);
     } catch (HeapGuard.SharedShortageError _) {
-      throw new OutOfMemoryError("The attempt was stopped, because the node's heap is nearly full");
+      throw new HeapShortageError();
     } finally {
       if (wasInterrupted) {
         Thread.currentThread().interrupt();

@@ -58,7 +58,7 @@ final class VirtualThreadTaskExecutor implements TaskExecutor {
       // Describing an application's exception runs application code, which can throw again.
       TaskResult attemptResult = createError("threw an exception that cannot be described");
       try {
-        attemptResult = TaskHeapGuard.runAttempt(attempt::runMethod);
+        attemptResult = attempt.runMethod();
       } finally {
         TaskResult finalResult = attemptResult;
         completions.execute(() -> finishAttempt(finalResult));

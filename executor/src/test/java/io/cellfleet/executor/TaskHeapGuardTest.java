@@ -5,35 +5,41 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs one attempt on a small heap, with the checks that instrumented code has. */
 class TaskHeapGuardTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"1000", "1000000"})
-  void stopsAttemptBeforeTheHeapIsFull(String arrayBytes) throws Exception {
-    assertThat(ChildJvm.runMain(TaskHeapGuardTest.class, directory, arrayBytes, "retain"))
+  @CsvSource({"1000, virtual", "1000000, virtual", "1000, pool"})
+  void stopsAttemptBeforeTheHeapIsFull(String arrayBytes, String threadKind) throws Exception {
+    assertThat(
+            ChildJvm.runMain(TaskHeapGuardTest.class, directory, arrayBytes, "retain", threadKind))
         .contains("the node's heap is nearly full");
   }
 
   @Test
   void garbageStopsNoAttempt() throws Exception {
-    assertThat(ChildJvm.runMain(TaskHeapGuardTest.class, directory, "1000000", "discard"))
+    assertThat(
+            ChildJvm.runMain(TaskHeapGuardTest.class, directory, "1000000", "discard", "virtual"))
         .isEqualTo("finished");
   }
 
   static void main(String[] arguments) throws Exception {
     var attempt =
-        new FutureTask<>(() ->
-            TaskHeapGuard.runAttempt(() ->
-                allocateArrays(Integer.parseInt(arguments[1]), arguments[2].equals("retain"))));
-    Thread.ofVirtual().start(attempt);
+        new FutureTask<>(
+            () -> allocateArrays(Integer.parseInt(arguments[1]), arguments[2].equals("retain")));
+    if (arguments[3].equals("pool")) {
+      ForkJoinPool.commonPool().execute(attempt);
+    } else {
+      Thread.ofVirtual().start(attempt);
+    }
     ChildJvm.writeResult(Path.of(arguments[0]), attempt.get());
   }
 
@@ -49,7 +55,7 @@ class TaskHeapGuardTest {
         WorkerThread.checkCancellation();
       }
       return arrays.isEmpty() ? "empty" : "finished";
-    } catch (OutOfMemoryError error) {
+    } catch (TaskHeapGuard.HeapShortageError error) {
       arrays.clear();
       return error.toString();
     }
