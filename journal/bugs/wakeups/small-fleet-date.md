@@ -29,6 +29,5 @@ still follows the `Date`. That version also retained a stepped wall clock as the
 
 ## Verdict on a `Date` that most wall clocks confirm
 
-If the store and most nodes agree on a wrong time, the fleet has no other source, so no fix is possible. Alarms then fire early, and keys and snapshots expire early.
-The monotonic clocks could reveal a common step, but not a common error at the start, and the step that corrects such an error looks the same. This stays an assumption. The manual said
-only that keys expire late, and now names both effects.
+If the store and most nodes agree on a wrong time from the start, or for long, the fleet has no other source. Alarms then fire early, and keys and snapshots expire early. This stays an assumption.
+We first said the same of a short common step, because the step that corrects an error looks the same. That was wrong: [waiting only delays alarms](common-clock-step.md).

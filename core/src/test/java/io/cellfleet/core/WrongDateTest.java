@@ -6,12 +6,15 @@ import static io.cellfleet.core.testing.TestFleet.buildQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.cellfleet.core.base.async.Futures;
 import io.cellfleet.core.proto.Alarm;
 import io.cellfleet.core.proto.CellRequest;
 import io.cellfleet.core.proto.CellResponse;
 import io.cellfleet.core.proto.ErrorKind;
+import io.cellfleet.core.proto.PeerResponse;
 import io.cellfleet.core.spi.ExecutionResult;
+import io.cellfleet.core.spi.PeerResult;
 import io.cellfleet.core.spi.StateSnapshot;
 import io.cellfleet.core.storage.state.Alarms;
 import io.cellfleet.core.storage.state.Transaction;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The members' wall clocks outvote a wrong {@code Date}, and one wrong wall clock changes nothing.
@@ -175,6 +179,85 @@ class WrongDateTest {
 
     assertThat(joining.node.getReport().ownedShards()).isNotEmpty();
     assertAlarmsFireAt(setAlarms(entry));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-30, 60", "30, 60", "-30, -60"})
+  void disputeOfPairThatHasNeverAgreedEndsWhenDateReturns(
+      long wallOffsetSeconds, long dateOffsetSeconds) {
+    List<TestNode> nodes =
+        List.of(createNode("wrong", 0, wallOffsetSeconds).start(), fleet.startNode("correct"));
+    fleet.runSeconds(60);
+
+    environment.store.dateOffsetSeconds = dateOffsetSeconds;
+    fleet.runSeconds(3);
+    environment.store.dateOffsetSeconds = 0;
+    fleet.runSeconds(30);
+
+    assertThat(nodes).noneMatch(WrongDateTest::isDisputed).allMatch(node -> node.node.isReady());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void toleratesStepOfWallClockBesidePeersThatReportNone(int peerCount) {
+    startNodes(peerCount);
+    TestNode stepped = createNode("stepped", 0, 0);
+    stepped.transport =
+        (target, request) ->
+            fleet.deliverCall(target, request).thenApply(WrongDateTest::clearWallClock);
+    stepped.start();
+    fleet.runSeconds(60);
+
+    stepped.wallOffsetSeconds = -30;
+    fleet.runSeconds(30);
+
+    assertThat(isDisputed(stepped)).isFalse();
+    assertThat(CELL_IDS).allMatch(id -> readTime(stepped, id).hasReply());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 4", "1, 80", "2, 4", "3, 4", "3, 80"})
+  void firesAlarmsOnTimeIfStoreDateAndAllWallClocksStepAheadAndReturn(
+      int nodeCount, long durationSeconds) {
+    List<TestNode> nodes = startNodes(nodeCount);
+    long dueSeconds = setAlarms(nodes.getFirst());
+
+    shiftAllClocks(nodes, 3_600);
+    fleet.runSeconds(durationSeconds);
+    shiftAllClocks(nodes, 0);
+
+    assertAlarmsFireAt(dueSeconds);
+  }
+
+  /** The step may be a correction, or the end of a suspension. */
+  @Test
+  void servesTimeAtOnceAndFiresAlarmsLaterAfterLastingStepOfAllClocks() {
+    List<TestNode> nodes = startNodes(1);
+    setAlarms(nodes.getFirst());
+
+    shiftAllClocks(nodes, 3_600);
+    fleet.runSeconds(10);
+    assertThat(CELL_IDS).allMatch(id -> readTime(nodes.getFirst(), id).hasReply());
+
+    fleet.runSeconds(110);
+    assertThat(alarmTimesSeconds).hasSameSizeAs(CELL_IDS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-85: Cells get the time of a step back that all wall clocks confirm",
+      withExceptions = AssertionError.class)
+  void firesNoAlarmEarlyThatWasSetWhileAllClocksWereBehind() {
+    List<TestNode> nodes = startNodes(1);
+    shiftAllClocks(nodes, -3_600);
+    fleet.runSeconds(3);
+    // A refusal of the time would be correct too.
+    CELL_IDS.forEach(id -> nodes.getFirst().sendRequest(buildCommand(id).setMethod("setAlarm")));
+
+    shiftAllClocks(nodes, 0);
+    fleet.runSeconds(ALARM_DELAY_SECONDS / 2);
+
+    assertThat(alarmTimesSeconds).isEmpty();
   }
 
   @Test
@@ -328,6 +411,27 @@ class WrongDateTest {
   private static void shiftClocks(TestNode node, long offsetSeconds) {
     node.dateOffsetSeconds = offsetSeconds;
     node.wallOffsetSeconds = offsetSeconds;
+  }
+
+  private void shiftAllClocks(List<TestNode> nodes, long offsetSeconds) {
+    environment.store.dateOffsetSeconds = offsetSeconds;
+    nodes.forEach(node -> node.wallOffsetSeconds = offsetSeconds);
+  }
+
+  /** Returns {@code result} as a node of release 0.3.0 sends it. */
+  private static PeerResult clearWallClock(PeerResult result) {
+    if (!(result instanceof PeerResult.Answered(ByteString bytes))) {
+      return result;
+    }
+    try {
+      PeerResponse.Builder response = PeerResponse.newBuilder().mergeFrom(bytes);
+      if (response.hasStatus()) {
+        response.getStatusBuilder().clearWallMillis();
+      }
+      return new PeerResult.Answered(response.build().toByteString());
+    } catch (InvalidProtocolBufferException malformed) {
+      throw new IllegalStateException(malformed);
+    }
   }
 
   private List<TestNode> startNodesTogether(int count) {

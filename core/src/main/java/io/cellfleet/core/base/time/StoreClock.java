@@ -20,6 +20,9 @@ import java.util.Optional;
  * median of the members' wall clocks ({@link WallClockVote}). While the two differ by more than
  * {@code TOLERANCE_SECONDS}, the {@code Date} is disputed, and cell code gets no time.
  *
+ * <p>The headers and the wall clocks can step together, as on one host. {@link MonotonicDateBound}
+ * then limits the earliest time.
+ *
  * <p>Invariant: if the headers are right, the earliest time is never ahead, whatever the node's
  * clocks do, and the latest time never precedes the start of a store request that has been
  * answered. It is not behind at all, unless both of the node's clocks have lost time.
@@ -34,7 +37,7 @@ public final class StoreClock {
    * A jump is confirmed after this many ticks, which are headers with a higher second than the
    * previous one. Unlike a duration, a tick count does not advance while the process is paused.
    */
-  private static final int JUMP_CONFIRMATION_TICKS = 90;
+  static final int JUMP_CONFIRMATION_TICKS = 90;
 
   /** After this many ticks that contradict {@code dateSeconds}, it decreases. */
   private static final int DATE_DECREASE_TICKS = 8;
@@ -43,6 +46,7 @@ public final class StoreClock {
   private final ClockRateEstimator rateEstimator = new ClockRateEstimator();
 
   private final WallClockVote vote = new WallClockVote();
+  private final MonotonicDateBound monotonicBound = new MonotonicDateBound();
 
   /** The offset of the members' median wall clock from the monotonic clock, after a vote. */
   private Optional<TimeInterval> medianOffset = Optional.empty();
@@ -96,8 +100,12 @@ public final class StoreClock {
     return Duration.ofNanos((long) (timeout.toNanos() * rateEstimator.getRate()));
   }
 
-  /** Returns a time that has passed, unless both the store and most wall clocks are ahead. */
+  /** Returns a time that has passed, unless the store and most wall clocks stay ahead together. */
   public long getEarliestSeconds() {
+    return Math.min(getEarliestVotedSeconds(), monotonicBound.getLimitSeconds());
+  }
+
+  private long getEarliestVotedSeconds() {
     return medianOffset.isEmpty()
         ? getEarliestStoreSeconds()
         : Math.min(
@@ -110,7 +118,7 @@ public final class StoreClock {
    * unless a peer sees a better {@code Date}.
    */
   public long getEpochSeconds() {
-    return hasFullVote || peersUndisputed ? getEarliestSeconds() : getEarliestStoreSeconds();
+    return hasFullVote || peersUndisputed ? getEarliestVotedSeconds() : getEarliestStoreSeconds();
   }
 
   /** Returns the process's logical clock, which this clock never advances by itself. */
@@ -184,7 +192,7 @@ public final class StoreClock {
     TimeInterval dateOffset = reported.plus(new TimeInterval(-responseMicros, -responseMicros));
     hasFullVote = vote.hasThreeVoters() || (hasFullVote && isDisputed());
     medianOffset =
-        Optional.of(vote.computeMedianOffset(readLocalClocks(), dateOffset, isDisputed()));
+        Optional.of(vote.computeMedianOffset(readLocalClocks(), dateOffset, hasFullVote));
     peersUndisputed = vote.hasUndisputedMajority();
     wasOutlier = isOutlier();
   }
@@ -267,6 +275,8 @@ public final class StoreClock {
     } else {
       bounds = bounds.plus(elapsed).spanWith(reported);
     }
+    monotonicBound.observeHeader(
+        seconds, requestReading, now, tickCount, medianOffset.isPresent() && !isDisputed());
 
     // One header from the future must not stop the date until the time has caught up.
     ticksBelowDate = reported.getMaxSeconds() < dateSeconds ? ticksBelowDate + tickCount : 0;
@@ -277,11 +287,11 @@ public final class StoreClock {
 
   /**
    * Returns the date to send for a peer's {@link #advanceTo}. An outlier sends {@link
-   * #getEarliestSeconds} instead of {@code dateSeconds}, so that it does not advance the peer to a
-   * wrong date.
+   * #getEarliestVotedSeconds} instead of {@code dateSeconds}, so that it does not advance the peer
+   * to a wrong date.
    */
   public long getDateSecondsForPeers() {
-    return isOutlier() ? getEarliestSeconds() : dateSeconds;
+    return isOutlier() ? getEarliestVotedSeconds() : dateSeconds;
   }
 
   /** Raises {@link #getDateSeconds} to a date that a peer has seen. The bounds do not change. */
@@ -294,6 +304,7 @@ public final class StoreClock {
    * after the jump, than to {@code trusted}, the time before it.
    */
   public void confirmJump(long peerEarliestSeconds) {
+    monotonicBound.confirmJump(peerEarliestSeconds, reported.getMinSeconds());
     if (Math.abs(reported.getMinSeconds() - peerEarliestSeconds)
         < peerEarliestSeconds - trusted.getMaxSeconds()) {
       trusted = reported;

@@ -38,6 +38,9 @@ final class WallClockVote {
   /** The latest median with which more than half of all members agreed. */
   private Optional<TimeInterval> majorityOffset = Optional.empty();
 
+  /** The latest median of three or more voters. */
+  private Optional<TimeInterval> fullVoteOffset = Optional.empty();
+
   /** Records that the wall clock of {@code peer} showed {@code wallMillis} between the readings. */
   void recordSample(
       String peer,
@@ -70,6 +73,7 @@ final class WallClockVote {
   void clearSamples() {
     samples.clear();
     majorityOffset = Optional.empty();
+    fullVoteOffset = Optional.empty();
   }
 
   /**
@@ -81,13 +85,20 @@ final class WallClockVote {
    * {@code dateOffset} wins, so that the {@code Date} is disputed.
    *
    * <p>Fewer than three voters follow {@link #selectOffsetOfSmallFleet}.
+   *
+   * @param hasFullVote whether three or more voters have raised the current dispute
    */
-  TimeInterval computeMedianOffset(
-      ClockReading now, TimeInterval dateOffset, boolean dateDisputed) {
+  TimeInterval computeMedianOffset(ClockReading now, TimeInterval dateOffset, boolean hasFullVote) {
     List<TimeInterval> offsets = listOffsets(now);
     if (!hasThreeVoters()) {
-      return selectOffsetOfSmallFleet(offsets, dateOffset, dateDisputed);
+      return selectOffsetOfSmallFleet(offsets, dateOffset, hasFullVote);
     }
+    TimeInterval median = selectOffsetOfFullVote(offsets, dateOffset);
+    fullVoteOffset = Optional.of(median);
+    return median;
+  }
+
+  private TimeInterval selectOffsetOfFullVote(List<TimeInterval> offsets, TimeInterval dateOffset) {
     long[] minMicros = offsets.stream().mapToLong(TimeInterval::minMicros).sorted().toArray();
     long[] maxMicros = offsets.stream().mapToLong(TimeInterval::maxMicros).sorted().toArray();
     int lowerIndex = (offsets.size() - 1) / 2;
@@ -109,7 +120,7 @@ final class WallClockVote {
    * clock by themselves. {@code majorityOffset} and {@code dateOffset} therefore break their ties.
    */
   private TimeInterval selectOffsetOfSmallFleet(
-      List<TimeInterval> offsets, TimeInterval dateOffset, boolean dateDisputed) {
+      List<TimeInterval> offsets, TimeInterval dateOffset, boolean hasFullVote) {
     TimeInterval first = offsets.getFirst();
     if (offsets.size() == 1) {
       // If the Date still continues the earlier majority, it is the wall clock that has stepped.
@@ -124,10 +135,9 @@ final class WallClockVote {
       return first.spanWith(own);
     }
     // A dispute must not end merely because one of the two peers that raised it restarts.
-    if (dateDisputed && majorityOffset.isEmpty()) {
-      return first;
-    }
-    return Collections.min(offsets, compareByGap(majorityOffset.orElse(dateOffset)));
+    TimeInterval reference =
+        majorityOffset.or(() -> fullVoteOffset.filter(_ -> hasFullVote)).orElse(dateOffset);
+    return Collections.min(offsets, compareByGap(reference));
   }
 
   /**

@@ -5,7 +5,9 @@ import io.cellfleet.core.base.time.ClockReading;
 import io.cellfleet.core.base.time.StoreClock;
 import io.cellfleet.core.proto.NodeStatus;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +36,9 @@ public final class DateMonitor {
   private final Membership membership;
   private final StatusExchange statuses;
 
+  /** The incarnations of the members whose responses have no wall clock, as in release 0.3.0. */
+  private final Set<String> nonVoters = new HashSet<>();
+
   /**
    * The latest check at which this node was no outlier. Empty if it has been one since its join.
    */
@@ -53,7 +58,10 @@ public final class DateMonitor {
     this.statuses = statuses;
     statuses.addExchangeObserver(this::startSample);
     clock.clearWallClocks();
-    membership.addDepartureListener(lease -> clock.removeWallClock(lease.getIncarnation()));
+    membership.addDepartureListener(lease -> {
+      nonVoters.remove(lease.getIncarnation());
+      clock.removeWallClock(lease.getIncarnation());
+    });
   }
 
   /** Returns whether this node must own no shard, because its peers see a better {@code Date}. */
@@ -73,7 +81,13 @@ public final class DateMonitor {
   private Consumer<NodeStatus> startSample(Member member) {
     ClockReading requestReading = clock.readLocalClocks();
     return status -> {
-      if (status.hasWallMillis() && membership.findMember(member.getIncarnation()) != null) {
+      if (membership.findMember(member.getIncarnation()) == null) {
+        return;
+      }
+      if (!status.hasWallMillis()) {
+        nonVoters.add(member.getIncarnation());
+      } else {
+        nonVoters.remove(member.getIncarnation());
         clock.observeWallClock(
             member.getIncarnation(),
             status.getWallMillis(),
@@ -97,7 +111,7 @@ public final class DateMonitor {
 
   private void checkDate() {
     clock.recountVote();
-    clock.retainMajority(membership.getMembers().size());
+    clock.retainMajority(membership.getMembers().size() - nonVoters.size());
     logDispute();
     if (!clock.isOutlier()) {
       agreementNanos = OptionalLong.of(scope.readNanos());

@@ -25,7 +25,7 @@ class WallClockVoteTest {
           reading);
     }
 
-    assertThat(vote.computeMedianOffset(reading, new TimeInterval(0, 0), /* dateDisputed= */ false))
+    assertThat(vote.computeMedianOffset(reading, new TimeInterval(0, 0), /* hasFullVote= */ false))
         .satisfies(offset -> assertThat(offset.minMicros()).isZero());
     assertThat(vote.hasUndisputedMajority()).isTrue();
   }
