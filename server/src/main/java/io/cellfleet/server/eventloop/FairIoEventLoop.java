@@ -1,5 +1,6 @@
 package io.cellfleet.server.eventloop;
 
+import io.netty.channel.IoHandler;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -24,10 +25,17 @@ final class FairIoEventLoop extends SingleThreadIoEventLoop {
     super(
         /* parent= */ null,
         new DefaultThreadFactory(threadName, /* daemon= */ true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+        Epoll.isAvailable() ? RetainingEpollHandler.createFactory() : NioIoHandler.newFactory(),
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         TASK_QUANTUM_MILLIS);
+  }
+
+  @Override
+  public boolean isIoType(Class<? extends IoHandler> handlerType) {
+    return ioHandler() instanceof RetainingEpollHandler
+        ? handlerType.equals(EpollIoHandler.class)
+        : super.isIoType(handlerType);
   }
 
   @Override

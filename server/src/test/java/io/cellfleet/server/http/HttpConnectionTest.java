@@ -301,6 +301,19 @@ final class HttpConnectionTest extends HttpServerFixture {
   }
 
   @Test
+  void sendsResponseThatExceedsSocketBufferAfterHalfClose() throws IOException {
+    node.clientHandler = _ -> heldReply;
+    RawHttpClient client = openConnection().sendRequest(COMMAND, "");
+    client.shutdownOutput();
+    waitForRequestCount(1);
+    loop.execute(
+        () -> heldReply.complete(FakeNode.createReply(ByteString.copyFrom(new byte[32 << 20]))));
+
+    assertThat(client.readResponse().body().length()).isEqualTo(32 << 20);
+    assertThat(client.isClosedByServer()).isTrue();
+  }
+
+  @Test
   void honorsConnectionHeaderOfHttp10() throws IOException {
     RawHttpClient client = openConnection();
 
