@@ -36,6 +36,7 @@ To understand the design, read [shard ownership](shard-ownership.md), [the commi
 - [Moving shards between full caches](full-caches.md)
 - [One capacity weight and one placement policy](placement.md)
 - [Slow machines](slow-machines.md)
+- [Only a confirmed record authorizes a deletion](confirmed-records.md)
 
 ## Failover
 
@@ -45,6 +46,7 @@ To understand the design, read [shard ownership](shard-ownership.md), [the commi
 - [One state machine per peer, and relays](liveness.md)
 - [A cold start under load](cold-start.md)
 - [Telling a bucket from its copy](fleet-identity.md)
+- [Telling a bucket from a plain copy by the store's date](bucket-origin.md)
 
 ## Large fleets
 
@@ -88,6 +90,9 @@ To understand the design, read [shard ownership](shard-ownership.md), [the commi
 - [Enforcing the schema when state is opened](schema-enforcement.md)
 - [Refusing an ambiguous write of newer members](newer-members.md)
 - [An empty `Optional` that another version reads as zero](widened-optionals.md)
+- [Recording what pending work requires of a method](method-signatures.md)
+- [Deciding on newer members once per command](newer-members-per-command.md)
+- [Changes that the schema check cannot tell from valid ones](undetectable-schema-changes.md)
 
 ## Time, alarms, messages and tasks
 
@@ -98,6 +103,7 @@ To understand the design, read [shard ownership](shard-ownership.md), [the commi
 - [Limits of messages and wakeups](message-limits.md)
 - [Throughput of messages, alarms and restores](message-throughput.md)
 - [Calls, deferred replies and tasks](calls-and-tasks.md)
+- [Idempotency keys of tasks that survive a restore](task-keys.md)
 
 ## Memory
 
@@ -143,6 +149,7 @@ To understand the design, read [shard ownership](shard-ownership.md), [the commi
 - [A fleet id in the tokens](token-fleet-id.md)
 - [Scoped tokens and CORS](scoped-tokens.md)
 - [Subscriptions](subscriptions.md)
+- [Limits of the clients and tokens that remain](client-and-token-limits.md)
 
 ## Backups, restores and history
 
@@ -151,6 +158,7 @@ To understand the design, read [shard ownership](shard-ownership.md), [the commi
 - [Three leads in backup and restore that are no bugs](leads-backup-restore.md)
 - [History in epochs of one second](history.md)
 - [Bulk commands keep no record of their progress](bulk-commands.md)
+- [Verdicts on the caveats of backups and restores](restore-caveats.md)
 
 ## Monitoring
 
@@ -211,3 +219,4 @@ To understand the design, read [shard ownership](shard-ownership.md), [the commi
 - [One entry per bug since 83c3b02](bugs/README.md), grouped by mechanism
 - [Earlier bugs, and the layer that found each](bugs.md)
 - [Verdicts on the bugs known at 83c3b02](known-bugs.md). The manual's [known issues](../docs/known-issues.md) list those that are open now
+- [Wrong results that the protocol cannot exclude](protocol-limits.md)

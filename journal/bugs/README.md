@@ -17,6 +17,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A node did not retire while it repeated recoveries that failed](damage/stop-during-failed-recoveries.md)
 - [An earlier version went unnoticed if its successor's writer crashed before the mark](damage/unmarked-version.md)
 - [One object that MinIO could not read stopped or throttled a whole node](damage/unreadable-objects.md)
+- [The repair of a record or a key file forgot intact idempotency keys](damage/accept-loss-keys.md)
+- [After `accept-loss`, one cell ended the incarnation of each of its owners](damage/accept-loss-mixed-work.md)
+- [An interrupted `accept-loss` refused its repeat](damage/accept-loss-repeat.md)
+- [`accept-loss` discarded cells that their owner still had](damage/accept-loss-resident-cells.md)
+- [After `accept-loss`, subscriptions kept showing the lost state](damage/accept-loss-stale-subscription.md)
+- [A cancelled `accept-loss` left copies of cells that erasure never removed](damage/cancelled-accept-loss-dump.md)
+- [The repair of `settings` deleted the history, forgot keys and resumed tasks](damage/deleted-settings.md)
+- [A cell that was lost entirely reused its versions and message numbers (KI-33)](damage/lost-cell-numbers.md)
 
 ## Handoffs, fences and failover
 
@@ -35,6 +43,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`--read-check witness` served stale reads](ownership/suspended-witness.md)
 - [A drain on a throttled store could reach its deadline](ownership/throttled-drain.md)
 - [A fenced node answered 404 for a method of the new version](ownership/unknown-method-without-lease.md)
+- [A fenced owner reported an intact cell as corrupt](ownership/fenced-owner-false-corruption.md)
+- [A fenced node could report ready by its own clock, and a live one could fail its check](ownership/ready-by-own-clock.md)
+- [A successor deleted the layer of a rival's claim, with acknowledged writes](ownership/rival-claim-layer-sweep.md)
 
 ## Idempotency and time
 
@@ -49,6 +60,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A pause of the store suspended the correction for a slow clock](idempotency/slow-clock-store-pause.md)
 - [Both halves of a split counted all keys](idempotency/split-key-count.md)
 - [A suspension that stops both clocks was not detected](idempotency/suspended-entry-node.md)
+- [`--key-retention 1M` meant one minute](idempotency/ambiguous-duration.md)
+- [A rejected call and a refused restore invalidated tags](idempotency/bookkeeping-invalidates-tags.md)
+- [`finalize` returned while a shard without an owner had format 1](idempotency/finalize-unowned-shard.md)
+- [The test kit's replay window was shorter than a fleet's](idempotency/testkit-replay-window.md)
+- [Before finalization, the repeat of an applied command got a final 404](idempotency/unfinalized-repeat-removed-method.md)
 
 ## Alarms and messages
 
@@ -59,6 +75,15 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A repaired layer stayed damaged, and its alarms did not fire](wakeups/repaired-layer-alarms.md)
 - [A copy of a bucket repeated a payment](wakeups/copy-before-first-task.md)
 - [A task failed without running when its argument had a newer field](wakeups/task-newer-argument.md)
+- [A common step of the store's and the nodes' clocks fired alarms early](wakeups/common-clock-step.md)
+- [A message ran after `pending discard` had reported it as discarded](wakeups/discarded-message-runs-later.md)
+- [A fast monotonic clock gave a cell a time over 5 s ahead (KI-36)](wakeups/fast-clock-time-ahead.md)
+- [A copy with the same name on another store ran tasks](wakeups/plain-copy-tasks.md)
+- [One or two nodes accepted a `Date` that was ahead (KI-3, KI-10)](wakeups/small-fleet-date.md)
+- [Two regressions of the small fleet's vote](wakeups/small-fleet-regressions.md)
+- [A busy cell ended tasks as `attempts_exhausted` that had not run, or had succeeded](wakeups/task-exhausted-by-busy-cell.md)
+- [Attempts overlapped if node clocks were wrong](wakeups/task-overlap-wrong-clock.md)
+- [The last node waited for an attempt, and then dropped its result](wakeups/task-result-lost-in-stop.md)
 
 ## History
 
@@ -68,6 +93,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Parts of the history outlived their retention](history/late-erasure.md)
 - [A long map key stopped the PostgreSQL sink](history/sink-long-key.md)
 - [A refused restore named only one of its external effects](history/first-refusal-only.md)
+- [After a long stop, the history lost everything before the restart](history/expiry-after-stop.md)
+- [`changes` succeeded on a stalled history](history/silent-stall.md)
+- [The sink merged keys that have the same text](history/sink-key-identity.md)
+- [The sink stopped for good, or slowed down after a backlog](history/sink-stops.md)
+- [The feed never advanced past a page that took over 9 s](history/slow-page.md)
 
 ## Erasure and cleanup
 
@@ -75,6 +105,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A throttled log kept a deleted cell's bytes while it was idle](erasure/throttled-log-erasure.md)
 - [One unready node stopped the cleanup of ended incarnations](erasure/unready-node-erasure.md)
 - [An unpublished layer kept deleted bytes while nodes restarted in turn](erasure/unswept-shards.md)
+- [A rebuilt ownership record never purged a deleted cell's results](erasure/rebuilt-record-purges.md)
 
 ## Memory
 
@@ -95,6 +126,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A short stall of the store ended a node](memory/uncommitted-versions-memory.md)
 - [Queries of new ids grew a full node's heap without a bound](memory/unindexed-ranges.md)
 - [An unreadable layer delayed other large loads](memory/unreadable-layer-blocks-loads.md)
+- [A drain waited for a large merge](memory/drain-behind-merge.md)
+- [One consumer of the feed ended every node](memory/feed-large-cell.md)
+- [First calls with large values ended a node, and two slow ones excluded all others (KI-5)](memory/first-large-values.md)
+- [One delayed roll-up kept commands refused for up to 30 s](memory/large-roll-up.md)
+- [The load of a 4 MB cell ended its next owner](memory/page-load-of-many-runs.md)
+- [A task that retained memory ended its node](memory/task-fills-heap.md)
+- [A task's loop on another thread ended every node](memory/task-thread-fills-heap.md)
+- [Buffers that did not depend on the heap's size](memory/unplanned-buffers.md)
 
 ## The schema check
 
@@ -113,6 +152,20 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The schema check guessed which removals were renames](schema/undeclared-removals.md)
 - [The schema check missed state that a decoded value opens](schema/unscanned-state.md)
 - [The schema check missed state in a registry whose type does not name its objects](schema/untyped-registry.md)
+- [A method that changed its kind stranded its pending work](schema/changed-method-kind.md)
+- [A changed result gave a handler a `Success` with zeros](schema/changed-result-type.md)
+- [The documented removal of an argument's field blocked alarms and messages](schema/emptied-optional-argument.md)
+- [The rename of a state with a formatted name was accepted](schema/formatted-state-name.md)
+- [After a rollback, a handler consumed a result without its newer field](schema/handler-drops-result-field.md)
+- [A version that had started before was not checked against another fleet's backup](schema/known-version-after-foreign-restore.md)
+- [An application with formatted state names stalled after the upgrade](schema/name-recording-stall.md)
+- [A new handler refused the previous version's result for good](schema/new-handler-refuses-previous-result.md)
+- [A required field could be added under a computed state name](schema/required-field-under-computed-name.md)
+- [A restore ignored the state names of another fleet's backup](schema/restore-ignores-state-names.md)
+- [After a restore, a handler waited until its node restarted](schema/restored-result-waits.md)
+- [A rollback to a version that only an earlier release had run was refused](schema/rollback-to-earlier-release-version.md)
+- [The rename of a second family of formatted names was accepted](schema/second-name-family.md)
+- [The schema missed that a command had become an alarm's target](schema/unrecorded-alarm-target.md)
 
 ## Encoding stored values
 
@@ -129,6 +182,15 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Elements that were stored in a second list got each other's newer fields](stored-values/shared-list-elements.md)
 - [A value was acknowledged that no call could read](stored-values/unreadable-value.md)
 - [An empty `Optional` was stored as null too often, and too rarely](stored-values/widened-optional-classes.md)
+- [A swap gave an abandoned field to another record](stored-values/abandoned-field-swap.md)
+- [A value was acknowledged that its constructor could not read](stored-values/constructor-refuses-read.md)
+- [A move or swap in two writes lost or misplaced a newer field](stored-values/newer-field-across-writes.md)
+- [A call's result dropped a newer field](stored-values/newer-field-in-call-result.md)
+- [A record inherited the newer field of one that it overwrote unread](stored-values/newer-field-overwritten.md)
+- [One version's `@Replaces` made every version drop the field](stored-values/reverted-replaces.md)
+- [`StoredValue.get` shared its mutable default](stored-values/shared-default.md)
+- [A field that was removed from a reflected state blocked commands](stored-values/unscanned-field-removal.md)
+- [A record with a `byte...` component could not be read](stored-values/variable-arity-record.md)
 
 ## Loading and isolating cell code
 
@@ -167,6 +229,20 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A gzip body was reported as invalid UTF-8](http/gzip-body.md)
 - [A node logged a false invariant violation at its shutdown deadline](http/stop-deadline-invariant-log.md)
 - [The limit on unauthenticated connections reset real clients, and let silent ones block a TLS port](http/unauthenticated-connection-limit.md)
+- [Clients stayed on a node that had lost the store](http/connections-of-unready-node.md)
+- [A preflight did not allow the headers of tracing libraries](http/cors-tracing-headers.md)
+- [Queries with decimals got their entry node fenced](http/decimal-conversion-stall.md)
+- [A deploy left each EventSource with a reconnection time of 1 ms](http/event-source-reconnection-time.md)
+- [An expired certificate replaced a valid one](http/expired-renewal.md)
+- [Behind a proxy, forged tokens excluded all new valid ones](http/forged-tokens-behind-proxy.md)
+- [A half-close truncated a large response](http/half-close-truncation.md)
+- [One unusable key kept a revoked key valid](http/key-set-with-unusable-key.md)
+- [A numeric `sub` merged users](http/numeric-subject.md)
+- [A subscriber kept a result that a deploy had changed](http/subscription-after-deploy.md)
+- [One slow command ended its cell's subscriptions for good](http/subscription-in-quarantine.md)
+- [A token with whitespace in its header was not recognized](http/token-header-whitespace.md)
+- [A token's expiry time could overflow](http/token-time-overflow.md)
+- [A usage error printed a secret](http/usage-error-secret.md)
 
 ## Store connectors
 
@@ -212,6 +288,27 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One host name with an underscore disabled a client's routing](client/client-underscore-host.md)
 - [The Java client mapped different ids to one cell](client/client-unpaired-surrogate.md)
 - [Generated clients rounded decimals and could not decode rejections](client/generated-clients.md)
+- [The Java client ignored Jackson 2's JsonNaming](client/client-jackson-2-naming.md)
+- [On Java 17, the client refused valid doubles](client/client-java-17-double.md)
+- [The Java client rounded numbers into OptionalDouble and arrays](client/client-primitive-containers.md)
+- [The Java client took a proxy at a node's address for the node](client/client-proxy-at-node-address.md)
+- [The Java client reordered sets](client/client-set-order.md)
+- [A web server at a node's former address ended a Java subscription](client/client-subscription-foreign-page.md)
+- [The Python client sent an enum's name in a query](client/python-enum-query.md)
+- [A forked Python client returned other cells' results](client/python-fork.md)
+- [A generated Python method subscribed instead of running its command](client/python-generated-names.md)
+- [An idle Python subscription reconnected every 12 s](client/python-idle-subscription.md)
+- [After a proxy's 103, the Python client returned another call's outcome](client/python-interim-response.md)
+- [The Python client missed a renamed member of a result](client/python-result-members.md)
+- [The Python client dropped the zone of a datetime](client/python-zoned-datetime.md)
+- [A query's empty Optional list arrived as an absent one](client/query-empty-list.md)
+- [A Retry-After in the form of a date counted as zero](client/retry-after-date.md)
+- [A slow Python or TypeScript subscriber fell behind without bound](client/slow-subscriber.md)
+- [BigInt.prototype.toJSON turned a long into a string](client/typescript-bigint-to-json.md)
+- [return() did not close a waiting subscription](client/typescript-iterator-return.md)
+- [One stalled fetchToken blocked every call](client/typescript-stalled-token.md)
+- [The TypeScript client repeated a command under another subject](client/typescript-subject-change.md)
+- [By default, nothing kept clients and nodes from the wrong fleet (KI-2)](client/wrong-fleet.md)
 
 ## Rollouts and their gate
 
@@ -259,6 +356,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A node that had rejoined and then stopped was shown as failed](dashboard/dashboard-rejoined-failure.md)
 - [Running nodes were shown as unreachable in a store outage](dashboard/dashboard-unreachable-in-outage.md)
 - [`status` exited with 0 for a node that was cut off from the store](dashboard/status-unjoined-node.md)
+- [A lookup omitted pending tasks and handlers](dashboard/dashboard-pending-tasks.md)
+- [In a store outage, the gate blamed peers and `status` took 15 s](dashboard/store-outage-gate-and-status.md)
 
 ## Backups, restores and inspection
 
@@ -284,6 +383,25 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restore bypassed the schema check](backup/restore-schema.md)
 - [A backup omitted a damaged segment that MinIO did not list](backup/unlisted-segment.md)
 - [A reader of the bucket showed a write that the recovery then omitted](backup/delayed-mark.md)
+- [A delayed replacement overwrote cells after `restore --abort`](backup/abort-delayed-replacement.md)
+- [`call` reported a migration as done after a restore had undone it](backup/call-after-restore.md)
+- [`call` recreated a cell that was deleted during the run](backup/call-deleted-cell.md)
+- [`restore --delete-newer` deleted new cells in a shard that `accept-loss` had repaired](backup/delete-newer-after-accept-loss.md)
+- [`restore --delete-newer` deleted cells that clients created during it](backup/delete-newer-concurrent-cells.md)
+- [A dry run accepted a recent plain copy as the fleet's bucket](backup/dry-run-on-plain-copy.md)
+- [An incremental backup kept the damage of the earlier copy](backup/incremental-keeps-damage.md)
+- [An incremental backup replaced the backup of another fleet](backup/incremental-other-fleet.md)
+- [Deleting a damaged restore record locked the cells of a refused restore](backup/locks-without-record.md)
+- [After a restore, new charges got the keys of earlier ones](backup/new-task-with-used-key.md)
+- [A refused incremental backup made the running one fail](backup/overlapping-incremental-backups.md)
+- [A restore of some cells doubled what they had sent to others](backup/partial-restore-messages.md)
+- [An incremental backup replaced the copy under its readers](backup/replaced-copy.md)
+- [A fleet on a backup reused the versions since that backup](backup/replacement-reuses-versions.md)
+- [The restore of a lost cell was refused for messages that were never sent (KI-91)](backup/restore-after-loss-refused.md)
+- [A restore with a long outbox failed after it had replaced other cells](backup/restore-full-outbox.md)
+- [A restored handler, alarm or message charged a card again (KI-32)](backup/restored-task-key.md)
+- [A paused incremental backup could delete the files of a later copy](backup/resumed-deletion.md)
+- [Two ways skipped the check for messages that cross a restore's selection](backup/skipped-balance-check.md)
 
 ## Tests and checks
 
@@ -293,3 +411,18 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The simulator took a fenced node for a voter](verification/simulator-minority-check.md)
 - [The test kit accepted requests that a node refuses](verification/test-kit-request-sizes.md)
 - [Checks that were weaker than the promises](verification/weakened-checks.md)
+- [Failures that nothing reported](verification/swallowed-errors.md)
+
+## The example shop
+
+- [Two tabs used up the connections to a node](shop/shop-connection-limit.md)
+- [A double click removed two products](shop/shop-moving-rows.md)
+- [A paused node left an old cart marked as live](shop/shop-paused-node.md)
+- [A rejected order emptied the cart](shop/shop-rejected-order.md)
+- [The shop did not say what became of an order](shop/shop-unknown-order.md)
+- [The shop refused every other URL parameter](shop/shop-unknown-parameter.md)
+
+## Data tools and the sink
+
+- [`import` accepted lines that it lost or that a cell could not read](tools/import-unreadable-values.md)
+- [A list of types, or a mistyped one, selected nothing](tools/type-selection.md)
