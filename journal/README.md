@@ -220,3 +220,4 @@ To understand the design, read [shard ownership](shard-ownership.md), [the commi
 - [Earlier bugs, and the layer that found each](bugs.md)
 - [Verdicts on the bugs known at 83c3b02](known-bugs.md). The manual's [known issues](../docs/known-issues.md) list those that are open now
 - [Wrong results that the protocol cannot exclude](protocol-limits.md)
+- [Why seven further wrong answers stay open](open-wrong-answers.md)

@@ -46,12 +46,12 @@ The reasons are a model's. A second model read them, and proposed the fixes that
 
 | Limit | Verdict |
 | --- | --- |
-| N1: a cell that was only in the lost object is not named, and reuses its versions | [Fixed](bugs/damage/lost-cell-numbers.md) for versions and messages, by a floor that replaces the 10⁹ above. Unless the cell is resident, it is not named. **Not built:** a second object with each layer's names, which doubles the PUTs of checkpoints and merges, and which an owner of 0.4.0 would not write. A backup names the older cells, through `restore --dry-run` |
-| N2: a damaged segment that is a batch's only copy, or the last one, fails all cells of the failed nodes | The lost bytes were the only record of which cells they changed, so serving any of those cells could return an older state. They fail loudly, and `accept-loss` keeps every other write. **Not built:** a filter of the previous segment's cells in each segment, so that only those fail. It needs no further PUT, but adds bytes to every commit, and a recovery that finishes for only some of a shard's cells. The last segment has no fix without another copy on the commit path |
-| N3: a damaged lease cannot be repaired or accepted | A refusal before any change: the command takes no key under `leases/`. A repair would be a new feature, which must seal every log of the fleet |
-| N4: resident cells, and intact writes after a gap, are discarded | [Fixed](bugs/damage/accept-loss-resident-cells.md) for whole resident cells. A write after a gap has no state to apply to, unless a backup holds exactly the version at the gap's end. **Not built:** reading a backup during the salvage, and printing the discarded writes. Both are new features, and the first helps only a cell that had no write between the backup and the gap's end |
-| N16: pending work takes effect twice, other cells keep the effects of lost writes, and a lost record forgets its keys | The [keys](bugs/damage/accept-loss-keys.md) are fixed. A task [keeps its key](task-keys.md), also if its handler runs again. A message is not sent again if any remaining change shows its delivery (`CellSalvageTest`). Otherwise only the lost bytes knew that, since a receiver forgets a message after 3 minutes: dropping it could lose it, so it is sent, and the cell is printed with `pendingWork`. **Not built:** message keys in the key files, which adds a stored entry to every delivery for the whole retention, or each sender's highest sequence in the receiver, which grows with the senders and can never expire. A receiver on 0.4.0 would keep neither. Undoing an effect in another cell would discard that cell's acknowledged writes |
-| N29: the repair of a key file makes all cells forget their older keys | [Fixed](bugs/damage/accept-loss-keys.md) |
+| A cell that was only in the lost object is not named, and reuses its versions | [Fixed](bugs/damage/lost-cell-numbers.md) for versions and messages, by a floor that replaces the 10⁹ above. Unless the cell is resident, it is not named. **Not built:** a second object with each layer's names, which doubles the PUTs of checkpoints and merges, and which an owner of 0.4.0 would not write. A backup names the older cells, through `restore --dry-run` |
+| A damaged segment that is a batch's only copy, or the last one, fails all cells of the failed nodes | The lost bytes were the only record of which cells they changed, so serving any of those cells could return an older state. They fail loudly, and `accept-loss` keeps every other write. **Not built:** a filter of the previous segment's cells in each segment, so that only those fail. It needs no further PUT, but adds bytes to every commit, and a recovery that finishes for only some of a shard's cells. The last segment has no fix without another copy on the commit path |
+| A damaged lease cannot be repaired or accepted | A refusal before any change: the command takes no key under `leases/`. A repair would be a new feature, which must seal every log of the fleet |
+| Resident cells, and intact writes after a gap, are discarded | [Fixed](bugs/damage/accept-loss-resident-cells.md) for whole resident cells. A write after a gap has no state to apply to, unless a backup holds exactly the version at the gap's end. **Not built:** reading a backup during the salvage, and printing the discarded writes. Both are new features, and the first helps only a cell that had no write between the backup and the gap's end |
+| Pending work takes effect twice, other cells keep the effects of lost writes, and a lost record forgets its keys | The [keys](bugs/damage/accept-loss-keys.md) are fixed. A task [keeps its key](task-keys.md), also if its handler runs again. A message is not sent again if any remaining change shows its delivery (`CellSalvageTest`). Otherwise only the lost bytes knew that, since a receiver forgets a message after 3 minutes: dropping it could lose it, so it is sent, and the cell is printed with `pendingWork`. **Not built:** message keys in the key files, which adds a stored entry to every delivery for the whole retention, or each sender's highest sequence in the receiver, which grows with the senders and can never expire. A receiver on 0.4.0 would keep neither. Undoing an effect in another cell would discard that cell's acknowledged writes |
+| The repair of a key file makes all cells forget their older keys | [Fixed](bugs/damage/accept-loss-keys.md) |
 
 ## Independent check
 

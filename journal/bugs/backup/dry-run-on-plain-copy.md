@@ -1,6 +1,6 @@
 # A dry run accepted a recent plain copy as the fleet's bucket
 
-**Found by** a model that listed the caveats of 0.4.0 (N36). A second reader proposed the fix.
+**Found by** a model that listed the caveats of 0.4.0. A second reader proposed the fix.
 
 **How it showed.** By reading: `restore --delete-newer --dry-run` with a copy as `--bucket` would list the copy's cells, and so omit newer ones that the real run deletes.
 
