@@ -7,7 +7,7 @@
 **Cause.** An absent object meant the defaults, and no command could replace a damaged one.
 
 **Fix.** The object [`origin`](../../bucket-origin.md) is created after `settings`, so beside it their absence is damage. Nodes then keep the last
-settings that they have read, or delete nothing and start no task. Commands and starting nodes also take a finalized bucket without settings for damaged, which covers backups.
+settings that they have read, or delete nothing and start no task. Commands and starting nodes also take a finalized bucket without settings for damaged if it is a backup or [has a history](settings-not-yet-created.md).
 A change by `cellfleet settings` replaces a damaged object in place, by conditional write, so nodes of 0.4.0 never see it absent. It keeps the latest history in the bucket
 for 35 days and keys for 30 days, and pauses tasks.
 

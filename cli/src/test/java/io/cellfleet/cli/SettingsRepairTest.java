@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs commands on a finalized bucket whose object {@code settings} is missing or damaged. */
+/** Runs commands on a finalized backup whose object {@code settings} is missing or damaged. */
 class SettingsRepairTest {
   @AutoClose
   private final HttpClient client =
@@ -40,7 +40,7 @@ class SettingsRepairTest {
   @BeforeEach
   void createBucket() throws Exception {
     store = LocalStore.start(LocalStoreConfig.createDefault());
-    putMessage(LeaseStore.getKey("0123456789abcdef"), Lease.getDefaultInstance());
+    putLease(LeaseStore.BACKUP_NODE_ID);
     putMessage(
         SchemaStore.KEY,
         RecordedSchema.newBuilder().setFormatVersion(FormatVersion.FORMAT_2).build());
@@ -49,6 +49,7 @@ class SettingsRepairTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsHistoryAndKeysAndPausesTasks(boolean isDeleted) throws Exception {
+    putLease("node");
     if (!isDeleted) {
       putObject(SettingsStore.KEY, ByteString.copyFromUtf8("damaged"));
     }
@@ -83,6 +84,20 @@ class SettingsRepairTest {
     assertThat(runOnBucket("init").exitCode()).isZero();
 
     assertThat(runOnBucket("settings").stderr()).contains("is missing");
+  }
+
+  @Test
+  void createsSettingsOfFleetThatPreviousReleaseHasJustFinalized() throws Exception {
+    putLease("node");
+
+    assertThat(runOnBucket("init").exitCode()).isZero();
+
+    assertThat(runOnBucket("settings").exitCode()).isZero();
+    assertThat(readSettings().getTasksPaused()).isFalse();
+  }
+
+  private void putLease(String nodeId) throws Exception {
+    putMessage(LeaseStore.getKey("0123456789abcdef"), Lease.newBuilder().setNodeId(nodeId).build());
   }
 
   private CommandResult runOnBucket(String... arguments) {

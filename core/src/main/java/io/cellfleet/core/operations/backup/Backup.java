@@ -140,15 +140,19 @@ public record Backup(
     return scope.sleep(progress.expiryDelay());
   }
 
+  /** Also reads the objects that are copied last, so that their damage spares an earlier copy. */
   private CompletableFuture<CopyIdentity> checkSource() {
     return CopyIdentity.readIdentity(scope, source)
         .thenCompose(identity ->
             source
                 .containsPrefix(OwnershipStore.getKey(ShardId.ROOT), Priority.OWNERSHIP)
-                .thenApply(found -> {
-                  CopyTarget.checkCondition(found, "The source prefix holds no fleet");
-                  return identity;
-                }));
+                .thenAccept(
+                    found -> CopyTarget.checkCondition(found, "The source prefix holds no fleet"))
+                .thenCompose(_ ->
+                    CompletableFuture.allOf(
+                        new SettingsStore(scope, source).readSettings(),
+                        source.find(SchemaStore.KEY, RecordedSchema.parser(), Priority.OWNERSHIP)))
+                .thenApply(_ -> identity));
   }
 
   private CompletableFuture<Progress> copyPastShards(CopyTarget copy, Instant time) {

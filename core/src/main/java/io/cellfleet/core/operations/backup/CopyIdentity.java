@@ -3,7 +3,6 @@ package io.cellfleet.core.operations.backup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.cellfleet.core.base.async.TaskScope;
-import io.cellfleet.core.proto.Lease;
 import io.cellfleet.core.proto.OwnershipRecord;
 import io.cellfleet.core.storage.bucket.Bucket;
 import io.cellfleet.core.storage.bucket.CorruptObjectException;
@@ -25,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public record CopyIdentity(String rootEtag) {
   /** The node id in the only lease of a backup. */
-  static final String NODE_ID = "backup";
+  static final String NODE_ID = LeaseStore.BACKUP_NODE_ID;
 
   private static final Priority PRIORITY = Priority.OWNERSHIP;
 
@@ -34,7 +33,10 @@ public record CopyIdentity(String rootEtag) {
     var requests = new BackupRequestStore(scope, bucket);
     return requests
         .findIntactRequest()
-        .thenCompose(mark -> mark.isPresent() ? hasOnlyBackupLease(bucket) : completedFuture(false))
+        .thenCompose(mark ->
+            mark.isPresent()
+                ? new LeaseStore(scope, bucket).hasOnlyBackupLease()
+                : completedFuture(false))
         .thenCompose(isBackup -> isBackup ? readRootEtag(bucket) : completedFuture(""))
         .thenCompose(etag -> requests.checkCopyComplete().thenApply(_ -> new CopyIdentity(etag)));
   }
@@ -51,19 +53,6 @@ public record CopyIdentity(String rootEtag) {
             CopyTarget.checkCondition(
                 etag.equals(rootEtag),
                 "The backup was replaced or changed while this command was reading it"));
-  }
-
-  private static CompletableFuture<Boolean> hasOnlyBackupLease(Bucket bucket) {
-    return bucket
-        .listFirstKeys(LeaseStore.getKey(""), 2, PRIORITY)
-        .thenCompose(keys ->
-            keys.size() != 1
-                ? completedFuture(false)
-                : CorruptObjectException.recoverWith(
-                    bucket
-                        .read(keys.getFirst(), Lease.parser(), PRIORITY)
-                        .thenApply(lease -> lease.value().getNodeId().equals(NODE_ID)),
-                    _ -> completedFuture(false)));
   }
 
   /** Returns an empty ETag for a damaged record, which the caller's own read then reports. */

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * listing the fleet does not get slower with its age.
  */
 public final class LeaseStore {
+  public static final String BACKUP_NODE_ID = "backup";
+
   private static final String LEASE_PREFIX = "leases/";
   private static final String MARKER_PREFIX = "members/";
 
@@ -165,6 +167,20 @@ public final class LeaseStore {
 
   public CompletableFuture<Boolean> containsAnyLease() {
     return bucket.containsPrefix(LEASE_PREFIX, Priority.OWNERSHIP);
+  }
+
+  /** Returns whether the bucket is a backup on which no node has started. */
+  public CompletableFuture<Boolean> hasOnlyBackupLease() {
+    return bucket
+        .listFirstKeys(getKey(""), 2, Priority.OWNERSHIP)
+        .thenCompose(keys ->
+            keys.size() != 1
+                ? completedFuture(false)
+                : CorruptObjectException.recoverWith(
+                    bucket
+                        .read(keys.getFirst(), Lease.parser(), Priority.OWNERSHIP)
+                        .thenApply(lease -> lease.value().getNodeId().equals(BACKUP_NODE_ID)),
+                    _ -> completedFuture(false)));
   }
 
   public CompletableFuture<Optional<Versioned<Lease>>> findLease(String incarnation) {

@@ -15,6 +15,7 @@ import io.cellfleet.core.storage.bucket.FormatVersion;
 import io.cellfleet.core.storage.bucket.Frames;
 import io.cellfleet.core.storage.bucket.Priority;
 import io.cellfleet.core.storage.bucket.Versioned;
+import io.cellfleet.core.storage.history.HistoryKeys;
 import io.cellfleet.core.storage.lease.LeaseStore;
 import io.cellfleet.core.storage.schema.SchemaStore;
 import java.time.Duration;
@@ -123,10 +124,12 @@ public record SettingsStore(TaskScope scope, Bucket bucket) {
 
   /**
    * Fails with {@link CorruptObjectException} if the object is damaged or has been deleted. Unlike
-   * {@link #readSettings}, it also detects a deletion from a backup or a bucket of 0.4.0.
+   * {@link #readSettings}, it also detects a deletion from a backup, or from a bucket of 0.4.0 that
+   * has a history.
    */
   public CompletableFuture<Void> checkIntact() {
     return hasFinalizedFleet()
+        .thenCompose(isFinalized -> isFinalized ? hasHadSettings() : completedFuture(false))
         .thenCompose(mustExist ->
             mustExist
                 ? Futures.discardResult(bucket.read(KEY, FleetSettings.parser(), Priority.RECOVERY))
@@ -158,7 +161,17 @@ public record SettingsStore(TaskScope scope, Bucket bucket) {
         checkIntact().thenCompose(_ -> Futures.discardResult(updateSettings(_ -> {}))), _ -> {});
   }
 
-  /** Such a bucket has settings: 0.4.0 creates them on finalization, and so does every backup. */
+  /**
+   * A finalized backup is written with settings, and a history needs them. Finalization alone
+   * proves nothing, because 0.4.0 creates them up to 30 s later.
+   */
+  private CompletableFuture<Boolean> hasHadSettings() {
+    return new LeaseStore(scope, bucket)
+        .hasOnlyBackupLease()
+        .thenCombine(
+            bucket.containsPrefix(HistoryKeys.PREFIX, Priority.RECOVERY), Boolean::logicalOr);
+  }
+
   private CompletableFuture<Boolean> hasFinalizedFleet() {
     return new LeaseStore(scope, bucket)
         .containsAnyLease()

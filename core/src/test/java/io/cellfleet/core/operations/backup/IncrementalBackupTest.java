@@ -60,6 +60,18 @@ class IncrementalBackupTest {
     source.checkCells(copyFleet, copyFleet.startNode("reader"), List.of());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"settings", "schema"})
+  void keepsEarlierCopyIfObjectOfSourceIsDamaged(String key) {
+    var _ = runBackup("source").resultNow();
+    var before = Map.copyOf(target.objects);
+    source.store.putObject(key, ByteString.copyFromUtf8("damaged"));
+
+    assertThat(runBackup("source").exceptionNow()).hasMessageContaining(key);
+
+    assertThat(target.objects).isEqualTo(before);
+  }
+
   @Test
   void completesCopyWhoseReplacementWasInterrupted() {
     var _ = runBackup("source").resultNow();
