@@ -120,7 +120,10 @@ class OperatorCommandsIT {
     assertThat(fleet.runCommand("inspect", "--json", "--min-size=30kb").stdout())
         .hasLineCount(1)
         .contains("c7");
-    assertThat(fleet.runCommand("inspect", "--type=cart").stderr()).contains("--type 'cart'");
+    CommandResult unknownType = fleet.runCommand("inspect", "--type=cart");
+    assertThat(unknownType.exitCode()).isEqualTo(1);
+    assertThat(unknownType.stdout()).isEmpty();
+    assertThat(unknownType.stderr()).contains("the bucket has no cell of --type 'cart'");
     assertThat(fleet.runCommand("inspect", "--id-prefix=a/").stdout())
         .contains("notebook/\"a/b\\u001B[2J\"");
     assertThat(fleet.runCommand("inspect", "notebook/absent").stderr()).contains("does not exist");
