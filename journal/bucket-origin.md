@@ -27,7 +27,8 @@ The options were not measured.
 - **A copy serves on loopback without tokens,** as before, so that `dev` and a look at a copy need no step. It starts no task.
 - **One token of each pair needs an id.** With both required, clients and nodes would have to change at the same instant.
 - **A record of 0.4.0 gets the origin of the first bucket on which a new node sees it,** unless `settings` name another bucket. Requiring `init` again would
-  have stopped the upgrade of the fleets that had followed the manual. So a copy from before the upgrade is recognized only by its name.
+  have stopped the upgrade of the fleets that had followed the manual. So a copy from before the upgrade is recognized only by its name, and with paused tasks it accepts the tokens under any name
+  ([KI-95](bugs/client/copy-before-upgrade.md)).
 - **`task_origin` repeats the location,** because `tasks resume` of 0.4.0 changes only `task_bucket`. The stale date would pause those tasks in the upgrade.
 - **Plain `init` on a copy gives it a new id,** as on a backup. `--fleet-id` keeps the old one. Neither resumes tasks.
 - **The object also proves that `settings` have existed,** which makes [their deletion](bugs/damage/deleted-settings.md) detectable.

@@ -103,7 +103,8 @@ public final class SettingsCommand implements Runnable {
             "Rebuilt the damaged object settings. Tasks are paused until `cellfleet tasks resume`. %s%n",
             settings.getHistoryId() == 0
                 ? "The bucket has no history, so history is off."
-                : "The history is kept for %dd until `cellfleet history set-retention`."
+                : ("The history is kept for %dd until `cellfleet history set-retention`. It no longer"
+                        + " advances if a node has started and written since the damage; check `cellfleet history status`.")
                     .formatted(HistorySettings.MAX_RETENTION.toDays()));
     return settings;
   }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TaskGateTest {
   private static final String LIVE = "s3://shop/live";
@@ -60,6 +61,18 @@ class TaskGateTest {
     updateSettings(settings -> settings.setTaskBucket("s3://shop/staging"));
 
     assertThat(isOpenAfterRefresh(createGate("s3://shop/staging"))).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-95: Release 0.4.0 records only the location, which the copy has too",
+      withExceptions = AssertionError.class)
+  void staysClosedInCopyOfBucketOfPreviousReleaseUnderSameName() {
+    updateSettings(settings -> settings.setTaskBucket(LIVE));
+
+    modifiedSeconds++;
+
+    assertThat(isOpenAfterRefresh(createGate(LIVE))).isFalse();
   }
 
   @Test

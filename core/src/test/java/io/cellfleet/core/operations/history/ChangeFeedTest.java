@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The orders of events and the sizes that the simulator's history mode does not reach. */
 class ChangeFeedTest {
@@ -285,8 +286,7 @@ class ChangeFeedTest {
     assertThat(readChanges()).isEmpty();
   }
 
-  @Test
-  void stallsAfterNodeHasServedWithDamagedSettings() {
+  private void writeBeforeAndAfterRepairOfSettings() {
     TestNode first = startWithHistory(Duration.ofHours(6));
     ByteString settings = environment.store.objects.get(SettingsStore.KEY);
     environment.store.putObject(SettingsStore.KEY, ByteString.copyFromUtf8("damaged"));
@@ -297,6 +297,21 @@ class ChangeFeedTest {
     fleet.runSeconds(60);
     writeCell(second, "cell", 1);
     fleet.runSeconds(10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KI-96: A node without settings archives no change",
+      withExceptions = AssertionError.class)
+  void continuesAfterRepairOfSettingsThatNodeLackedAtStart() {
+    writeBeforeAndAfterRepairOfSettings();
+
+    assertThat(readChanges()).extracting(FeedChange::version).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void stallsAfterNodeHasServedWithDamagedSettings() {
+    writeBeforeAndAfterRepairOfSettings();
 
     assertThat(readChanges()).isEmpty();
 
