@@ -25,6 +25,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A cancelled `accept-loss` left copies of cells that erasure never removed](damage/cancelled-accept-loss-dump.md)
 - [The repair of `settings` deleted the history, forgot keys and resumed tasks](damage/deleted-settings.md)
 - [A cell that was lost entirely reused its versions and message numbers (KI-33)](damage/lost-cell-numbers.md)
+- [A restart before the repair of `settings` stalls the history (KI-96, open)](damage/history-stall-after-settings-repair.md)
+- [A fleet of 0.4.0 that stopped right after finalization counted as damaged](damage/settings-not-yet-created.md)
 
 ## Handoffs, fences and failover
 
@@ -84,6 +86,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A busy cell ended tasks as `attempts_exhausted` that had not run, or had succeeded](wakeups/task-exhausted-by-busy-cell.md)
 - [Attempts overlapped if node clocks were wrong](wakeups/task-overlap-wrong-clock.md)
 - [The last node waited for an attempt, and then dropped its result](wakeups/task-result-lost-in-stop.md)
+- [A fleet that was replaced during a rollback started no task after the upgrade](wakeups/replacement-during-rollback.md)
 
 ## History
 
@@ -309,6 +312,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One stalled fetchToken blocked every call](client/typescript-stalled-token.md)
 - [The TypeScript client repeated a command under another subject](client/typescript-subject-change.md)
 - [By default, nothing kept clients and nodes from the wrong fleet (KI-2)](client/wrong-fleet.md)
+- [A plain copy of a bucket of 0.4.0 passes for the original (KI-95, open)](client/copy-before-upgrade.md)
 
 ## Rollouts and their gate
 
@@ -402,6 +406,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restored handler, alarm or message charged a card again (KI-32)](backup/restored-task-key.md)
 - [A paused incremental backup could delete the files of a later copy](backup/resumed-deletion.md)
 - [Two ways skipped the check for messages that cross a restore's selection](backup/skipped-balance-check.md)
+- [Missing `settings` made an incremental backup invalidate its earlier copy](backup/damaged-settings-invalidate-copy.md)
 
 ## Tests and checks
 
