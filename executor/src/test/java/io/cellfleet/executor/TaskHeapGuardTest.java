@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -17,7 +18,7 @@ class TaskHeapGuardTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"1000, virtual", "1000000, virtual", "1000, pool"})
+  @CsvSource({"1000, virtual", "1000000, virtual", "1000, pool", "1000000, pool"})
   void stopsAttemptBeforeTheHeapIsFull(String arrayBytes, String threadKind) throws Exception {
     assertThat(
             ChildJvm.runMain(TaskHeapGuardTest.class, directory, arrayBytes, "retain", threadKind))
@@ -31,10 +32,20 @@ class TaskHeapGuardTest {
         .isEqualTo("finished");
   }
 
+  @Test
+  void stopsNoPlatformThreadThatAllocatesNothing() throws Exception {
+    assertThat(ChildJvm.runMain(TaskHeapGuardTest.class, directory, "1000", "retain", "bystander"))
+        .isEqualTo("survived");
+  }
+
   static void main(String[] arguments) throws Exception {
     var attempt =
         new FutureTask<>(
             () -> allocateArrays(Integer.parseInt(arguments[1]), arguments[2].equals("retain")));
+    if (arguments[3].equals("bystander")) {
+      ChildJvm.writeResult(Path.of(arguments[0]), runBystanderOnFullHeap());
+      return;
+    }
     if (arguments[3].equals("pool")) {
       ForkJoinPool.commonPool().execute(attempt);
     } else {
@@ -58,6 +69,39 @@ class TaskHeapGuardTest {
     } catch (TaskHeapGuard.HeapShortageError error) {
       arrays.clear();
       return error.toString();
+    }
+  }
+
+  /** Keeps the heap full while a library's thread runs application code. */
+  private static String runBystanderOnFullHeap() throws Exception {
+    List<byte[]> arrays = new ArrayList<>();
+    var filler =
+        new FutureTask<>(() -> {
+          try {
+            while (true) {
+              arrays.add(new byte[1000]);
+              WorkerThread.checkCancellation();
+            }
+          } catch (TaskHeapGuard.HeapShortageError _) {
+            return arrays.size();
+          }
+        });
+    Thread.ofVirtual().start(filler);
+    filler.get();
+    var bystander =
+        new FutureTask<>(() -> {
+          for (int index = 0; index < 1_000; index++) {
+            WorkerThread.checkCancellation();
+          }
+          return "survived";
+        });
+    Thread.ofPlatform().start(bystander);
+    try {
+      return bystander.get();
+    } catch (ExecutionException failure) {
+      return failure.toString();
+    } finally {
+      arrays.clear();
     }
   }
 }
