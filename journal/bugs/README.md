@@ -87,6 +87,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Attempts overlapped if node clocks were wrong](wakeups/task-overlap-wrong-clock.md)
 - [The last node waited for an attempt, and then dropped its result](wakeups/task-result-lost-in-stop.md)
 - [A fleet that was replaced during a rollback started no task after the upgrade](wakeups/replacement-during-rollback.md)
+- [After a correction of all clocks, a claim was stored already expired](wakeups/expired-claim-after-clock-step.md)
 
 ## History
 

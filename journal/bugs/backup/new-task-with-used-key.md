@@ -11,3 +11,5 @@
 **Test.** `RestoredHandlerTest.givesAnotherKeyToTaskThatPaysForSomethingElseAfterRestore`.
 
 **Cost.** A task whose argument has the time is charged again after a restore (KI-90). Both programs schedule one task with another argument from the same trigger, so no key can serve both. A repeated charge is visible and is what 0.4.0 did; a dropped one is silent.
+
+**Open.** A second model tester showed that an equal argument with a `Map.of` gets another key on another JVM, because its JSON has another order (`map_order_changes_task_key`). Hashing a canonical form would fix that, and is not built.

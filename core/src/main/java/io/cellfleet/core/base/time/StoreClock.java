@@ -230,6 +230,7 @@ public final class StoreClock {
     long maxSeconds = unconfirmed ? Long.MAX_VALUE : headerSeconds + TOLERANCE_SECONDS;
     return request.toBuilder()
         .setEarliestDateSeconds(getEarliestSeconds())
+        .setVotedDateSeconds(getEarliestVotedSeconds())
         .setDateSeconds(Math.min(latestSeconds, maxSeconds))
         .setDateUnconfirmed(unconfirmed)
         .build();

@@ -124,8 +124,9 @@ public final class Tasks {
    * the task by the whole error of a store whose date is ahead.
    */
   private static long estimateDateSeconds(CellRequest request) {
-    return Math.min(
-        request.getDateSeconds(), request.getEarliestDateSeconds() + MAX_UNCERTAINTY_SECONDS);
+    // The earliest time is held back after a correction of all clocks, but a new owner's is not.
+    long passedSeconds = Math.max(request.getEarliestDateSeconds(), request.getVotedDateSeconds());
+    return Math.min(request.getDateSeconds(), passedSeconds + MAX_UNCERTAINTY_SECONDS);
   }
 
   private static ByteString claimAttempt(

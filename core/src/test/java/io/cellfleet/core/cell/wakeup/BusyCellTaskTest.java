@@ -143,6 +143,24 @@ class BusyCellTaskTest {
     fleet.runSeconds(40);
   }
 
+  @Test
+  void keepsAttemptThatStartsAfterCorrectionOfAllClocksWhileItsCellMoves() {
+    TestNode claimer = fleet.startNode("claimer");
+    fleet.runSeconds(60);
+    fleet.environment.store.dateOffsetSeconds += 600;
+    claimer.wallOffsetSeconds += 600;
+    fleet.runSeconds(5);
+    claimer.sendRequest(TestFleet.buildCommand("cell"));
+    TestNode owner = fleet.createNode("owner", 1L << 30);
+    owner.wallOffsetSeconds += 600;
+    owner.start();
+    fleet.environment.loop.awaitResult(claimer.node.drain());
+    fleet.runSeconds(5);
+
+    attemptEnded.complete(null);
+    fleet.runSeconds(10);
+  }
+
   /** A wrong clock can let the claim expire before the attempt is interrupted. */
   @Test
   void startsNoAttemptBesideRunningOneWhoseClaimHasExpired() {
