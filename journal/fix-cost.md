@@ -31,3 +31,14 @@ deploy step, and no takeover from a healthy node.
 | be70a7d | 119.0; 191.5 | 120.3; 196.2; 291.6 | 91.9; 227.1 | 186 | 50.0 | 354; 28 | 869 | 1,889; 1,240 |
 
 The deploy's p99.9 has grown since 85d59ae, which matches the [wait for a version mark](bugs/damage/unmarked-version.md) in each handoff. CPU time per request is about 10% above that of 83c3b02.
+
+## The fixes since 0.4.0
+
+`tenth` ran alternately on 9400185f and c0d676d6, three times each on an idle VM. No run violated promises 1 to 3. A filter on the output dropped the percentiles, so these are means of the deploy's slowest writes, in ms, and **not** the p99.9.
+
+| Commit | Slowest 1% | Slowest 0.1% | Share of the slowest with an owner aged 0 to 2 s | CPU per request, µs |
+| --- | --- | --- | --- | --- |
+| 9400185f | 88.5, 88.5, 90.9 | 103.9, 109.8, 109.1 | 31 to 38% | 2,439 to 2,473 |
+| c0d676d6 | 92.9, 92.3, 90.7 | 118.1, 117.7, 116.6 | 55 to 73% | 2,214 to 2,322 |
+
+The slowest 0.1% is about 10 ms worse, mostly on nodes that have just started. The cause is not traced; one guess is new code that the warm-up does not run. The store's cost is unchanged.
