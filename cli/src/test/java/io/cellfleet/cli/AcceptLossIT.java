@@ -61,8 +61,6 @@ import tools.jackson.databind.json.JsonMapper;
 @Timeout(300)
 class AcceptLossIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final long FIRST_FLOOR =
-      VersionFloor.getFloor(VersionFloor.getNextFloorGeneration(1));
   private static final List<String> CELL_IDS =
       IntStream.range(0, 24).mapToObj(index -> "c" + index).toList();
 
@@ -75,6 +73,12 @@ class AcceptLossIT {
 
   private final Map<String, List<String>> notesByCell = new ConcurrentHashMap<>();
   private String prefix = "";
+
+  /** A cell's first write on the copy adds this to its version. */
+  private long backupFloor;
+
+  /** The version floor of a shard after its first loss on the copy. */
+  private long lossFloor;
 
   @BeforeAll
   static void writeBackup() throws IOException {
@@ -108,6 +112,9 @@ class AcceptLossIT {
         bucket.writeObject(key.replace("backup/", prefix), bucket.readObject(key));
       }
     }
+    long generation = readLeaf("c0").getGeneration();
+    backupFloor = VersionFloor.getFloor(generation);
+    lossFloor = VersionFloor.getFloor(VersionFloor.getNextFloorGeneration(generation));
     fleet.setBucketUrl("s3://cellfleet/" + prefix);
     fleet.startNodes();
     CELL_IDS.forEach(id -> notesByCell.put(id, new ArrayList<>(List.of("stored"))));
@@ -148,7 +155,7 @@ class AcceptLossIT {
     }
     interruptBeforeSecondShard(keys);
     assertThat(List.of(readLeaf("c0"), readLeaf(otherId)))
-        .filteredOn(record -> VersionFloor.getFloor(record.getGeneration()) == FIRST_FLOOR)
+        .filteredOn(record -> VersionFloor.getFloor(record.getGeneration()) == lossFloor)
         .hasSize(1);
     assertThat(listKeys("losses/"))
         .containsExactlyInAnyOrderElementsOf(Iterables.transform(keys, "losses/"::concat));
@@ -161,8 +168,7 @@ class AcceptLossIT {
     for (String id : List.of("c0", otherId)) {
       assertThat(fleet.addNote(id, "new")).isEqualTo(200);
       assertThat(readNotes(id).body()).doesNotContain("stored");
-      assertThat(readNotes(id).headers().firstValueAsLong("Cell-Version"))
-          .hasValue(FIRST_FLOOR + 1);
+      assertThat(readNotes(id).headers().firstValueAsLong("Cell-Version")).hasValue(lossFloor + 1);
     }
   }
 
@@ -248,7 +254,7 @@ class AcceptLossIT {
     Map<String, JsonNode> affected = acceptLoss(keys);
 
     assertThat(affected).containsOnlyKeys(CELL_IDS);
-    assertThat(affected.get("c0").path("retainedVersion").asInt())
+    assertThat(countRetainedNotes(affected.get("c0")))
         .isBetween(1, notesByCell.get("c0").size() - 1);
     checkCells(affected);
     checkRepairedBucket();
@@ -311,7 +317,8 @@ class AcceptLossIT {
     Map<String, JsonNode> affected = acceptLoss(List.of(key, "shards/s", "versions/shards/s"));
 
     assertThat(affected).containsOnlyKeys(listCells(record));
-    assertThat(affected.values()).allMatch(cell -> cell.path("retainedVersion").asInt() == 2);
+    assertThat(affected.values())
+        .allMatch(cell -> cell.path("retainedVersion").asLong() == backupFloor + 2);
     assertThat(readLeaf("c0").getGeneration()).isGreaterThan(record.getGeneration());
     assertThat(listInlineKeys(record)).isNotEmpty();
     assertThat(listInlineKeys(readLeaf("c0")))
@@ -452,16 +459,20 @@ class AcceptLossIT {
               .until(() -> readNotes(id), read -> read.statusCode() == 200);
       long version = response.headers().firstValueAsLong("Cell-Version").orElseThrow();
       if (affected.containsKey(id)) {
-        notes.subList(affected.get(id).path("retainedVersion").asInt(), notes.size()).clear();
-        assertThat(version).isGreaterThanOrEqualTo(FIRST_FLOOR);
+        notes.subList(countRetainedNotes(affected.get(id)), notes.size()).clear();
+        assertThat(version).isGreaterThanOrEqualTo(lossFloor);
       } else {
-        assertThat(version).isEqualTo(notes.size());
+        assertThat(version).isEqualTo(notes.size() == 1 ? 1 : backupFloor + notes.size());
       }
       assertThat(JsonMapper.shared().readTree(response.body()).path("texts"))
           .extracting(JsonNode::asString)
           .as(id)
           .isEqualTo(notes);
     }
+  }
+
+  private int countRetainedNotes(JsonNode affectedCell) {
+    return Math.toIntExact(affectedCell.path("retainedVersion").asLong() % backupFloor);
   }
 
   private void checkRepairedBucket() {
